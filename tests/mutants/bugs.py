@@ -551,10 +551,15 @@ BUGS = [
         "a patched host passes its soak empty, though guests wait to be moved",
         [
             fleet(
-                "jobs/health.cc",
-                "!counts && guests_may_come",
-                "!counts && guests_may_come && false",
-            )
+                "jobs/soak.cc",
+                "job.status->waiting_guests > 0 && !host.watch.suits_no_guest",
+                "false",
+            ),
+            fleet(
+                "jobs/soak.cc",
+                "if (job.status->waiting_guests == 0) end_empty_soak",
+                "end_empty_soak",
+            ),
         ],
     ),
     Bug(

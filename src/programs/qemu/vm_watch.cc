@@ -54,6 +54,9 @@ void Vm::on_event(const Json& event) {
     disk_error_ = text_at(event, "/data/reason");
   } else if (name == "SUSPEND") {
     ++resets_;  // waking resets most of the machine
+    change_status([](Status& status) { status.set_asleep(true); });
+  } else if (name == "WAKEUP") {
+    change_status([](Status& status) { status.set_asleep(false); });
   } else if (name == "POWERDOWN") {
     powers_off_by_ = now() + kTimeToPowerOff;
   } else if (name == "GUEST_PANICKED") {
@@ -76,6 +79,7 @@ void Vm::on_event(const Json& event) {
 
 // For a VM that begins anew.
 void Vm::forget_run() {
+  change_status([](Status& status) { status.set_asleep(false); });
   has_panicked_ = false;
   shut_down_at_ = Time::max();
   powers_off_by_ = {};

@@ -177,7 +177,11 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
       contains(host.status->labels, label_of(spec.anti_affinity()))) {
     return "has a guest with that anti-affinity label";
   }
-  const std::string selector = treatment_of(model.rules(), spec).host_selector(spec);
+  const Treatment treatment = treatment_of(model.rules(), spec);
+  if (its_own == 0 && treatment.policy.never_canary() && has_untried_patch(host)) {
+    return "is a canary, which the policy " + treatment.policy.name() + " keeps it from";
+  }
+  const std::string selector = treatment.host_selector(spec);
   if (!wire::selects(selector, labelled(*host.report))) return "does not match " + selector;
   const Result<> fits = wire::can_run(host.report->hypervisor(), spec);
   if (!fits) return "can't run it: " + fits.error();

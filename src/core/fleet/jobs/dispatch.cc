@@ -13,8 +13,10 @@
 #include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/prospects.h"
 #include "core/fleet/jobs/put_off.h"
+#include "core/fleet/jobs/soak.h"
 #include "core/fleet/jobs/speed.h"
 #include "core/fleet/jobs/steps_aside.h"
+#include "core/fleet/jobs/symptoms.h"
 #include "core/fleet/jobs/unmovable.h"
 #include "core/fleet/model/grants.h"
 #include "core/fleet/model/hosts_down.h"
@@ -24,7 +26,6 @@
 #include "core/fleet/planner/make_room.h"
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/rehearsal.h"
-#include "core/fleet/planner/trial.h"
 #include "core/fleet/planner/waves.h"
 #include "core/fleet/status/forwarders.h"
 #include "core/fleet/status/job_report.h"
@@ -112,20 +113,6 @@ uint32_t uplink_flows(const Peaks& peaks, const std::string& rack) {
   const double* peak = find(peaks.uplinks, rack);
   if (peak == nullptr || peaks.flow == 0) return 2;
   return std::max<uint32_t>(std::lround(*peak / peaks.flow), 1) + 1;
-}
-
-// Whether the roll can't widen until this host has proved its patch.
-bool is_on_trial(const Job& job, const Host& host) {
-  if (host.status->job != &job || !host.is_soaking()) return false;
-  const auto* allowance = find(job.watch.allowances, hardware_of(host));
-  return allowance && (allowance->to_empty == 0 || job.watch.awaits_canary);
-}
-
-// Whether the roll gave it the patch, and then had no guest to try it with.
-bool was_patched_untried(const Job& job, const Host& host) {
-  const std::string& level = job.request().patch_level();
-  return host.attempt().stage == Attempt::kWatched &&
-         (level.empty() || host.attempt().first_level != level);
 }
 
 // The planner's Layout, and the hosts, guests and jobs that its indices stand for.
@@ -292,10 +279,8 @@ class Survey {
     layout.hosts.back().nodes = node_room_of(host);
     has_pools_ |= has_a_pool(*host.report);
     layout.hosts.back().is_soaking = host.is_soaking();
-    if (job && (host.is_soaking() || was_patched_untried(*job, host))) {
-      const auto* allowance = find(job->watch.allowances, hardware_of(host));
-      layout.hosts.back().is_canary = allowance != nullptr && allowance->as_canaries;
-    }
+    layout.hosts.back().is_canary = has_untried_patch(host);
+    layout.hosts.back().gave_way = job && has_given_way(*job, host);
     layout.hosts.back().blocked = !host.status->blocker.empty();
     layout.hosts.back().put_off = job && !joins && is_put_off(model_, *job, host);
     layout.hosts.back().under_test = job && !proposed && is_under_test(*job, host);
@@ -330,6 +315,7 @@ class Survey {
                         .label = label_of(spec.anti_affinity()),
                         .movable = is_movable(model_, vm)};
     for (const Host* other : vm.status->other_images) guest.barred.push_back(other->index_in_plan);
+    guest.is_at_rest = spec.has_machine() && is_at_rest(condition_of(vm));
     add_experience(model_, vm, guest);
     if (spec.has_machine()) {
       guest.seats = seats_of(spec, *hosts[host]->report);
@@ -422,50 +408,6 @@ class Survey {
   RuleLayout rules_{layout};
 };
 
-uint32_t guests_on_or_bound_for(const Host& host) {
-  return std::ranges::count_if(*host.vms, [](const Vm* vm) { return vm->status->runs_whole; }) +
-         std::ranges::count(*host.migrations, &host, &Migration::destination);
-}
-
-// Sends guests to the unproven hosts that keep the roll from widening. One that can take no guest
-// proves nothing: if its patch may be the cause it fails, and otherwise the next host is tried.
-void load_trial_hosts(Model& model, Survey& survey, Index index) {
-  const Job& job = *survey.jobs[index];
-  job.watch.pinned_guests = 0;
-  std::vector<TrialHost> hosts;
-  for (const Host* host : job.status->hosts) {
-    host->watch.awaits_quick_source = false;
-    if (!is_on_trial(job, *host) || !host->status->reachable || host->watch.is_set_aside) continue;
-    if (host->report->hypervisor().probing()) return;
-    const bool in_service = host->status->takes_guests || host->status->reopening;
-    const auto is_quick = [](const Migration* move) { return !is_slow_source(*move->source); };
-    host->watch.awaits_quick_source =
-        is_speed_hidden(*host) && std::ranges::any_of(*host->migrations, is_quick);
-    hosts.push_back(
-        {.host = host->index_in_plan,
-         .memory_pages = in_service ? host->status->recorded.memory_pages : 0,
-         .guests = guests_on_or_bound_for(*host),
-         .needs_quick_source = is_speed_hidden(*host) && !host->watch.awaits_quick_source});
-  }
-  if (hosts.empty() || job.request().soak_s() == 0) return;
-  const TrialPlan trial = plan_trial(survey.layout, index, hosts);
-  job.watch.pinned_guests = trial.pinned_guests;
-  for (const Index host : trial.to_show_speed) survey.hosts[host]->watch.awaits_quick_source = true;
-  for (const Index useless : trial.useless) {
-    const Host& host = *survey.hosts[useless];
-    if (host.status->takes_guests && host.attempt().before.abilities != abilities_of(host)) {
-      fail_host(model, host,
-                "its patch changed its hypervisor, labels or memory, and no guest fits it");
-    } else if (trial.pinned_guests < job.status->waiting_guests) {
-      transition(model, host, Turn::kProvesNothing);
-    }
-  }
-  if (trial.pinned_guests >= job.status->waiting_guests) return;
-  for (const Index avoided : trial.avoided) {
-    transition(model, *survey.hosts[avoided], Turn::kProvesNothing);
-  }
-}
-
 // Returns whether the job can empty none of the hosts that it has left.
 bool turn_hosts(Model& model, Survey& survey, Index job) {
   const Wave wave = plan_wave(survey.layout, job);
@@ -522,7 +464,9 @@ void start(Model& model, const Job& job, const Vm& vm, const Host& source, const
         destination.name(), vm.name()));
   }
 
-  MigrationIntent& intent = model.edit(Observer(model).expect_migration(spec));
+  const Migration& migration = Observer(model).expect_migration(spec);
+  excuse_earlier_reboots(model, migration);
+  MigrationIntent& intent = model.edit(migration);
   for (size_t i = 0; i < kTicketWords; ++i) {
     const uint64_t word = model.leadership.random();
     intent.ticket.append(reinterpret_cast<const char*>(&word), sizeof word);
@@ -538,15 +482,23 @@ void start(Model& model, const Job& job, const Vm& vm, const Host& source, const
 
 // The rules hold until the handover, and may have changed since the move was planned. Returns why
 // they now stop it; empty if they don't. One that has copied nothing is simply planned again.
-std::string why_against_rules(const Migration& migration) {
+std::string why_against_rules(const Model& model, const Migration& migration) {
   const Treatment& treatment = *(*migration.vm)->treatment;
   if (std::string why = treatment.why_forbidden(); !why.empty()) return why;
   const wire::Report& destination = *migration.destination->report;
-  if (!destination.host().empty() &&
-      !wire::selects(treatment.policy.hosts(), labelled(destination))) {
+  const MigrationIntent& intent = *migration.intent;
+  const Job* job = model.job_of(migration);
+  const bool is_unselected = !destination.host().empty() &&
+                             !wire::selects(treatment.policy.hosts(), labelled(destination));
+  const bool is_avoided = treatment.policy.never_canary() && !(job && job->request().urgent()) &&
+                          has_untried_patch(*migration.destination);
+  const std::string& rack = migration.destination->rack();
+  const bool gathers = treatment.policy.keep_spread() && rack != migration.source->rack() &&
+                       rack == (*migration.vm)->intent->gathered_in &&
+                       intent.planned_under != treatment.digest();
+  if (is_unselected || is_avoided || gathers) {
     return "the policy " + treatment.policy.name() + " does not let it go to that host";
   }
-  const MigrationIntent& intent = *migration.intent;
   const bool is_outdated =
       intent.ours() && !intent.released && intent.planned_under != treatment.digest();
   return is_outdated ? "the rules for its guest changed while it waited" : "";
@@ -577,7 +529,7 @@ void withdraw_unwanted_moves(Model& model) {
   });
   for (const Migration* migration : model.totals->in_flight) {
     if (migration->status->committed || migration->status->one_sided) continue;
-    if (const std::string why = why_against_rules(*migration); !why.empty()) {
+    if (const std::string why = why_against_rules(model, *migration); !why.empty()) {
       withdraw_migration(model, *migration, why);
     } else if (blocks_a_rescue(model, *migration, any_rescue)) {
       withdraw_migration(model, *migration, "it waited in the way of an urgent job");
@@ -640,7 +592,7 @@ void dispatch(Model& model, Scope scope) {
     const Layout::Job& rules = survey.layout.jobs[job];
     if (scope != Scope::kWaves || !rules.rolling || rules.paused) continue;
     stuck[job] = !lacks_time_to_patch(model, *survey.jobs[job]) && turn_hosts(model, survey, job);
-    load_trial_hosts(model, survey, job);
+    load_trial_hosts(model, *survey.jobs[job], survey.layout, job, survey.hosts);
   }
 
   Moves moves = plan_moves(survey.layout);

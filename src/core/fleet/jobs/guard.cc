@@ -8,6 +8,7 @@
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/put_off.h"
+#include "core/fleet/jobs/soak.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/status/job_views.h"
 
@@ -73,7 +74,7 @@ struct Tally {
   uint32_t unproven = 0;
   uint32_t proven = 0;
   uint32_t spotless = 0;                  // of those, the ones that had no mishap
-  uint32_t set_aside = 0;                 // unproven, but not counted as that
+  uint32_t set_aside = 0;                 // of the unproven ones
   std::set<std::string> racks_set_aside;  // of those
   bool has_carried_guests = false;
   Canary::State state = Canary::patching;  // of those that are unproven
@@ -84,8 +85,9 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
   for (const Host* host : job.status->hosts) {
     const HostStatus& status = *host->status;
     Tally& tally = tallies[hardware_of(*host)];
+    const bool is_left_out = status.recorded.quarantined || status.keeps_only_lost_images;
     if (host->phase() == Phase::FAILED || is_written_off(model, job, *host) ||
-        status.recorded.quarantined || status.keeps_only_lost_images) {
+        (is_left_out && !host->is_soaking())) {
       continue;
     }
     // A host that falls silent before its patch does not hold up the others.
@@ -93,20 +95,22 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
         status.reachable && status.blocker.empty() && !is_put_off(model, job, *host);
     tally.waiting += host->phase() == Phase::WAITING && can_go;
     tally.emptying += host->phase() == Phase::EMPTYING && can_go;
-    if (is_unproven(*host)) {
-      ++(host->watch.is_set_aside ? tally.set_aside : tally.unproven);
-      if (host->watch.is_set_aside) tally.racks_set_aside.insert(host->rack());
+    // An earlier roll's canary becomes this one's as soon as it is heard.
+    const bool is_unheard_canary = host->phase() == Phase::WAITING && !status.reachable &&
+                                   shows_level(job.request(), *host) && has_untried_patch(*host);
+    tally.unproven += is_unproven(*host) || is_unheard_canary;
+    if (is_unproven(*host) && host->watch.is_set_aside) {
+      ++tally.set_aside;
+      tally.racks_set_aside.insert(host->rack());
     }
     const bool is_proven = host->attempt().is_proven();
     tally.proven += is_proven;
     const Attempt::Findings& findings = host->findings();
     tally.spotless += is_proven && !findings.had_mishap && !findings.fell_silent_alone;
     tally.has_carried_guests |= host->attempt().stage == Attempt::kProven;
-    if (host->is_soaking() && !host->watch.is_set_aside) tally.state = canary_state_of(*host);
-  }
-  // Firmware can flood its switch. If it seems to follow the canaries, no third rack is risked.
-  for (Tally& tally : tallies | std::views::values) {
-    if (tally.proven == 0 && tally.racks_set_aside.size() > 1) tally.unproven += tally.set_aside;
+    if (host->is_soaking() && (!host->watch.is_set_aside || tally.unproven == 1)) {
+      tally.state = canary_state_of(*host);
+    }
   }
   return tallies;
 }
@@ -126,6 +130,21 @@ bool is_tried_in_other_cell(const Model& model, const Job& job, const std::strin
     if (has_turn && std::ranges::count(part->canary().trying(), hardware) > 0) return true;
   }
   return false;
+}
+
+void mark_untried_patches(Model& model, const Job& job) {
+  const std::string& level = job.request().patch_level();
+  for (const auto& [name, host] : model.hosts()) {
+    const bool is_marked = host.intent->untried_level == level;
+    const bool has_it_from_job = host.status->job == &job && host.may_have_patch() &&
+                                 (is_unproven(host) || has_given_way(job, host));
+    const bool is_in_other_roll =
+        host.status->job != &job && host.status->job && host.may_have_patch();
+    if (is_in_other_roll || (!is_marked && !has_it_from_job)) continue;
+    const auto* kind = find(job.watch.allowances, hardware_of(host));
+    if (kind == nullptr || kind->as_canaries == is_marked) continue;
+    model.edit(host).untried_level = is_marked ? std::nullopt : std::optional(level);
+  }
 }
 
 void allow_hosts(Model& model, const Job& job) {
@@ -148,8 +167,11 @@ void allow_hosts(Model& model, const Job& job) {
         !is_proven && tally.unproven == 0 && is_tried_in_other_cell(model, job, hardware);
     const uint32_t limit =
         waits ? 0 : std::max(job.request().canary_hosts(), kGrowth * tally.spotless);
-    job.watch.allowances[hardware] = {.to_empty = less(limit, tally.unproven + tally.emptying),
-                                      .to_patch = less(limit, tally.unproven),
+    // Firmware can flood its switch, so only a proven patch goes on past a rack that is silent.
+    const bool goes_past = tally.proven > 0 || (is_proven && tally.racks_set_aside.size() < 2);
+    const uint32_t unproven = tally.unproven - (goes_past ? tally.set_aside : 0);
+    job.watch.allowances[hardware] = {.to_empty = less(limit, unproven + tally.emptying),
+                                      .to_patch = less(limit, unproven),
                                       .as_canaries = !is_proven};
     if (is_proven || tally.waiting + tally.emptying + tally.unproven == 0) continue;
     canary.add_trying(hardware);
@@ -230,7 +252,7 @@ void note_progress(Model& model, const Job& job) {
   const auto is_timed = [&](const Host* host) {
     const bool is_patched = host->phase() == Phase::PATCHING || host->phase() == Phase::CHECKING;
     return (is_patched && job.request().patch_deadline_s() > 0) ||
-           (host->is_soaking() && host->watch.soaking_since && !host->watch.awaits_quick_source);
+           (host->is_soaking() && host->watch.soak.counted_at && !host->watch.awaits_quick_source);
   };
   const auto advances = [&](const Migration* migration) {
     return model.job_of(*migration) == &job && model.now() - migration->progress->advanced_at < 2s;
@@ -264,10 +286,16 @@ bool is_suspect(const Model& model, const Host& host) {
   return job && !job->watch.hold.empty() && host.may_have_patch();
 }
 
+bool has_untried_patch(const Host& host) {
+  const std::optional<std::string>& level = host.intent->untried_level;
+  return level && (level->empty() || *level == host.status->recorded.level ||
+                   (host.status->job && host.may_have_patch()));
+}
+
 bool is_last_resort(const Model& model, const Host& host) {
   const auto is_lost = [](const Vm* vm) { return vm->status->state == api::Vm::lost; };
   if (is_suspect(model, host) || model.uncleared_levels.contains(host.report->patch_level()) ||
-      std::ranges::any_of(*host.vms, is_lost)) {
+      has_untried_patch(host) || std::ranges::any_of(*host.vms, is_lost)) {
     return true;
   }
   const Job* earlier = find(model.jobs(), host.intent->uncleared_by);
@@ -348,6 +376,7 @@ void guard(Model& model, const Job& job) {
     }
     hold(model, job, doubt);
     allow_hosts(model, job);
+    mark_untried_patches(model, job);
     job.watch.width = width_of(model, job);
   }
   if (const std::string why = why_halt(model, job); !why.empty()) halt(model, job, why);

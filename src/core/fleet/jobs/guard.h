@@ -19,6 +19,9 @@ inline bool may_receive(const Model& model, const Host& host, const Job* job) {
   return host.status->takes_guests &&
          (!is_suspect(model, host) || (job && job->request().urgent()));
 }
+// Whether it was patched as a canary, and no host of its kind has passed since. That outlasts a
+// roll that is cancelled or loses the host.
+bool has_untried_patch(const Host& host);
 // Whether its patch is unproven, or a guest has been lost on it. Only the roll that tries its patch
 // sends it guests while another host has room.
 bool is_last_resort(const Model& model, const Host& host);

@@ -2,7 +2,7 @@
 // trial, and the canary is only the first:
 //
 // - A host is unwell while it shows a symptom (symptoms.h).
-// - It is proven once it has been well, and carried guests, for the soak time.
+// - It is proven once it has been well, and carried guests, for the soak time (soak.h).
 // - It fails if it stays unwell, if a guest is lost on it, or at a harm (symptoms.h).
 // - The silence of a whole rack counts for nothing, if unpatched hosts share it (rack_outages.h).
 #pragma once

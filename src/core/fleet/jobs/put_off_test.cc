@@ -32,10 +32,16 @@ size_t count_patched(const Rig& rig) {
       rig.hosts.hosts, [](const auto& entry) { return entry.second.self.patch_level() == "new"; });
 }
 
-TEST(SilentRacks, TheRestOfTheFleetIsPatchedWhileTheCanarysRackFlapsOrIsAway) {
+ModelHosts::Host& pass_canary(Rig& rig) {
+  ModelHosts::Host& canary = begin_soak(rig);
+  EXPECT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::passed; }));
+  return canary;
+}
+
+TEST(SilentRacks, TheRestOfTheFleetIsPatchedWhileAProvenCanarysRackFlapsOrIsAway) {
   for (const Duration calm : {0s, 20s}) {
     Rig rig(3, 3, 4096);
-    const std::string rack = begin_soak(rig).self.rack();
+    const std::string rack = pass_canary(rig).self.rack();
     for (int turn = 0; turn < 200 && count_patched(rig) < 7; ++turn) {
       cut_rack(rig, rack, true);
       rig.run(5s);
@@ -108,10 +114,10 @@ TEST(SilentRacks, ARollDoesNotEndWhileAPatchedHostIsAwayWithItsRack) {
 }
 
 // A network card with bad firmware can flood its switch, and so silence unpatched hosts too.
-TEST(SilentRacks, APatchThatSilencesEachRackThatItReachesGetsNoThirdCanary) {
+TEST(SilentRacks, APatchThatSilencesEachRackThatItReachesGetsNoSecondCanaryUntilTheFirstIsSkipped) {
   for (const Duration calm : {0s, 20s}) {
     Rig rig(5, 2, 4096);
-    begin_soak(rig);
+    const std::string canary = begin_soak(rig).self.host();
     for (int turn = 0; turn < 25; ++turn) {
       for (const bool is_cut : {true, false}) {
         for (const api::Host& host : rig.cell->hosts({})) {
@@ -120,7 +126,9 @@ TEST(SilentRacks, APatchThatSilencesEachRackThatItReachesGetsNoThirdCanary) {
         rig.run(is_cut ? 20s : calm);
       }
     }
-    EXPECT_EQ(count_patched(rig), 2U);
+    EXPECT_EQ(count_patched(rig), 1U);
+    rig.command("skip_host: '" + canary + "'");
+    EXPECT_TRUE(rig.run_until([&] { return count_patched(rig) == 2; }, 20s));
   }
 }
 
@@ -172,7 +180,7 @@ TEST(SilentRacks, ElectionsWhileOneFlapsFailNoHost) {
 TEST(SilentRacks, OneThatFellSilentBeforeAnElectionHoldsNothingUp) {
   for (const Duration before : {0s, 60s}) {
     Rig rig(3, 3, 4096);
-    const std::string rack = begin_soak(rig).self.rack();
+    const std::string rack = pass_canary(rig).self.rack();
     cut_rack(rig, rack, true);
     rig.run(before);
     rig.elect();

@@ -181,6 +181,9 @@ TEST(Rolls, ACanaryThatCanTakeNoGuestGivesItsPlaceToTheNextHost) {
     rig.submit(kRoll + "canary_hosts: 1 soak_s: 60");
     ASSERT_TRUE(rig.run_until([&] { return patched_hosts(rig) == 1; }));
     if (cordoned) rig.command("cordon_host { host: 'r0h0' }");
+    rig.run(60s);
+    EXPECT_EQ(flashed_hosts(rig), 1U);
+    ASSERT_TRUE(rig.run_until([&] { return flashed_hosts(rig) == 2; }, 10s));
     ASSERT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::soaking; }));
     EXPECT_GT(rig.host(rig.job().canary().hosts(0)).vms(), 0U);
     EXPECT_EQ(patched_hosts(rig), 2U);

@@ -216,19 +216,20 @@ std::string find_symptom(const Model& model, const Job& job, const Host& host,
 
 // Bad firmware may crash a guest's kernel, and never kill its process. Returns a guest that has
 // rebooted or shut down on this host since the last call, if any has.
-const Vm* find_restarted_guest(const Host& host) {
-  auto& seen = host.watch.reboots;
+const Vm* find_restarted_guest(Model& model, const Host& host) {
   for (const Vm* vm : *host.vms) {
+    const std::string& id = vm->spec->vm();
+    const uint32_t* known = find(host.findings().reboots, id);
+    const uint32_t reboots = condition_of(*vm).reboots();
     if (vm->status->state == api::Vm::shut_down) {
-      if (seen.erase(vm->spec->vm()) > 0) return vm;
-    } else if (vm->status->is_alive()) {
-      std::optional<uint32_t>& most = seen[vm->spec->vm()];
-      if (!vm->status->runs_whole) continue;  // its count may not have arrived yet
-      const uint32_t reboots = condition_of(*vm).reboots();
-      if (std::exchange(most, std::max(most.value_or(0), reboots)).value_or(reboots) < reboots) {
-        return vm;
-      }
+      if (known == nullptr) continue;  // it was off before the patch
+      edit_findings(model, host).reboots.erase(id);
+      return vm;
     }
+    const bool has_count = vm->status->runs_whole || vm->status->recorded.life == Life::CREATING;
+    if (!vm->status->is_alive() || (known ? reboots <= *known : !has_count)) continue;
+    edit_findings(model, host).reboots[id] = reboots;
+    if (known) return vm;
   }
   return nullptr;
 }
@@ -255,10 +256,20 @@ std::string find_harm(Model& model, const Job& job, const Host& host) {
   return "";
 }
 
+void excuse_earlier_reboots(Model& model, const Migration& move) {
+  const Host& host = *move.destination;
+  if (!host.status->job || (!host.is_soaking() && host.phase() != Phase::CHECKING)) return;
+  const std::string& id = move.spec.vm().vm();
+  const wire::GuestReport* image = move.source->image(id, move.spec.generation());
+  const uint32_t* known = find(host.findings().reboots, id);
+  if (image == nullptr || (known && *known >= image->condition().reboots())) return;
+  edit_findings(model, host).reboots[id] = image->condition().reboots();
+}
+
 const Vm* find_fatal_restart(Model& model, const Job& job, const Host& host) {
-  const Vm* vm = find_restarted_guest(host);
+  const Vm* vm = find_restarted_guest(model, host);
   if (vm == nullptr || !has_limit(job)) return nullptr;
-  host.watch.soaking_since.reset();
+  host.watch.soak = {};
   return is_one_mishap_too_many(model, job, host) || host.attempt().is_canary ? vm : nullptr;
 }
 

@@ -18,6 +18,8 @@ std::string symptom_of(const Model& model, const Job& job, const Host& host);
 std::string own_symptom_of(const Model& model, const Job& job, const Host& host);
 // What has happened to it since the last call; empty if nothing has.
 std::string find_harm(Model& model, const Job& job, const Host& host);
+// Records with a soaking destination how often the move's guest has rebooted on other hosts.
+void excuse_earlier_reboots(Model& model, const Migration& move);
 // A guest whose restart fails this soaking host, if any. A lesser one starts its soak again.
 const Vm* find_fatal_restart(Model& model, const Job& job, const Host& host);
 

@@ -42,13 +42,14 @@ constexpr Row kRows[] = {
     {Turn::kLatch,           any_of(kEmptying),                       kLatching},
     {Turn::kSaidSafe,        any_of(kLatching),                       kPatching,    kBegun},
     {Turn::kFoundPatched,    any_of(kWaiting),                        kWatched,     kBegun},
+    {Turn::kFoundUntried,    any_of(kWaiting),                        kSoaking,     kBegun},
     {Turn::kFoundInPatch,    any_of(kWaiting, kEmptying, kLatching),  kChecking,    kBegun},
     {Turn::kRebootedUnasked, any_of(kPatching, kChecking),            kPatching},
     {Turn::kPatchEnded,      any_of(kPatching),                       kChecking},
     {Turn::kOpened,          any_of(kChecking),                       kSoaking},
     {Turn::kSoaked,          any_of(kSoaking),                        kProven},
-    {Turn::kSoakedEmpty,     any_of(kSoaking),                        kSoakedEmpty},
-    {Turn::kProvesNothing,   any_of(kSoaking),                        kWatched},
+    {Turn::kSoakedEmpty,     any_of(kSoaking, kWatched),              kSoakedEmpty},
+    {Turn::kGaveWay,         any_of(kSoaking),                        kWatched},
     {Turn::kSoakAgain,       any_of(kSoakedEmpty),                    kSoaking},
     {Turn::kFail,            kAny,                                    kFailed},
     {Turn::kRetry,           any_of(kFailed),                         kEmptying,    kDropped},
@@ -81,10 +82,12 @@ Attempt::Baseline baseline_of(const Host& host) {
 void transition(Model& model, const Host& host, Turn turn) {
   HostIntent& intent = model.edit(host);
   Attempt& attempt = intent.attempt;
+  if (turn == Turn::kFoundPatched && has_untried_patch(host)) turn = Turn::kFoundUntried;
   const Row& row = row_for(attempt, turn);
 
   if (row.evidence == kBegun) attempt.before = baseline_of(host);
   if (row.evidence == kBegun && row.to != kWatched) intent.uncleared_by.clear();
+  if (turn == Turn::kSaidSafe || row.to == kProven) intent.untried_level.reset();
   if (row.evidence != kKept) host.watch = {};
   if (row.evidence != kKept || row.to <= kPatching) attempt.findings = {};
   if (row.to == kFailed) {

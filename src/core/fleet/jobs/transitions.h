@@ -15,13 +15,14 @@ enum class Turn {
   kLatch,
   kSaidSafe,
   kFoundPatched,     // it has the patch, though this job has not taken it down
+  kFoundUntried,     // likewise, but as the canary of a roll that never proved it
   kFoundInPatch,     // likewise, but it is closed, so it must be checked
   kRebootedUnasked,  // no run that this leader saw has ended its patch in its new boot
   kPatchEnded,
   kOpened,
   kSoaked,
   kSoakedEmpty,
-  kProvesNothing,
+  kGaveWay,  // it has soaked empty, and another host is to be tried with guests
   kSoakAgain,
   kFail,
   kRetry,

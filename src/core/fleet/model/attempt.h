@@ -28,7 +28,7 @@ struct Attempt {
     // From here on it may have the patch.
     kPatching,  // called safe to reboot
     kChecking,  // back from its patch: the health command runs, and then it is opened
-    kWatched,   // it proves nothing: it had the patch before the job, or can take no guest
+    kWatched,   // it proves nothing: it had the patch before the job, or gave way (jobs/soak.h)
     kSoaking,
     kProven,
     kSoakedEmpty,  // no guest was left to try it with, so it is proven for its own cell alone
@@ -77,6 +77,7 @@ struct Attempt {
     bool is_silent_unexplained = false;  // it is silent now, and not as part of its rack's outage
     bool guests_hung_together = false;   // it fails for that once they have woken
     std::string hung_guest;              // its id, if one hangs now
+    Table<uint32_t> reboots;  // of each guest of its soak, by id: those that are accounted for
   };
 
   // It rises as an attempt fails, and so tells a run of the patch command from those before it.
@@ -135,7 +136,8 @@ struct HostIntent {
 
   // These outlast an attempt.
   std::string uncleared_by;  // an earlier roll of no level that patched it; it counts if held
-  std::optional<uint64_t> doomed_boot;  // see judge_run_as_release_3() in jobs/patching.cc
+  std::optional<std::string> untried_level;  // see has_untried_patch() in jobs/guard.h
+  std::optional<uint64_t> doomed_boot;       // see judge_run_as_release_3() in jobs/patching.cc
 };
 
 }  // namespace ferry::fleet

@@ -102,7 +102,8 @@ Attempt attempt_in(const Record& record) {
                                .is_silent_alone = record.is_silent_alone(),
                                .is_silent_unexplained = record.is_silent_unexplained(),
                                .guests_hung_together = record.guests_hung_together(),
-                               .hung_guest = record.hung_guest()}};
+                               .hung_guest = record.hung_guest(),
+                               .reboots = {record.reboots().begin(), record.reboots().end()}}};
   if (record.has_vouched()) attempt.visit.vouched = record.vouched();
   if (attempt.stage == Attempt::kFailed) {
     attempt.failed_in = stage_of_failure_in(record);
@@ -139,6 +140,7 @@ void write_attempt(const Attempt& attempt, Record& record) {
   record.set_is_silent_unexplained(findings.is_silent_unexplained);
   record.set_guests_hung_together(findings.guests_hung_together);
   record.set_hung_guest(findings.hung_guest);
+  *record.mutable_reboots() = {findings.reboots.begin(), findings.reboots.end()};
 }
 
 // These two are observed and not intended, but are settled like holds.
@@ -164,6 +166,7 @@ HostIntent read_intent(const Record& record) {
                     .closed_at = record.closed_at(),
                     .awaits_date = record.awaits_date(),
                     .uncleared_by = record.uncleared_by()};
+  if (record.has_untried_level()) intent.untried_level = record.untried_level();
   if (record.has_reopening()) intent.reopening = record.reopening();
   if (record.has_doomed_boot()) intent.doomed_boot = record.doomed_boot();
   return intent;
@@ -176,6 +179,8 @@ void write_intent(const HostIntent& intent, Record& record) {
   record.set_closed_at(intent.closed_at);
   record.set_awaits_date(intent.awaits_date);
   record.set_uncleared_by(intent.uncleared_by);
+  record.clear_untried_level();
+  if (intent.untried_level) record.set_untried_level(*intent.untried_level);
   record.clear_reopening();
   if (intent.reopening) *record.mutable_reopening() = *intent.reopening;
   if (intent.doomed_boot) record.set_doomed_boot(*intent.doomed_boot);

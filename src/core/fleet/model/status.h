@@ -27,6 +27,11 @@ inline bool disobeys(const wire::GuestCondition& condition) {
          !wire::is_enrolled(condition);
 }
 
+// Whether the guest is well, but executes nothing.
+inline bool is_at_rest(const wire::GuestCondition& condition) {
+  return condition.suspended() || condition.asleep();
+}
+
 struct HostStatus {
   std::optional<api::HostState> state;  // none until it is first judged
   HostFacts recorded;

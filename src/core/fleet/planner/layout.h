@@ -77,6 +77,7 @@ struct Layout {
     bool would_be_canary = false;
     bool is_canary = false;       // patched, and no host of its kind has passed
     bool is_soaking = false;      // so it may pass
+    bool gave_way = false;        // it has soaked empty, and passes if its room is needed
     bool kept_closed = false;     // no roll opens it, even once it is patched
     bool blocked = false;         // it may have VMs that Ferry can't move, so no roll begins on it
     bool put_off = false;         // its roll does not begin on it for now, and waits for that
@@ -108,6 +109,7 @@ struct Layout {
     bool may_step_aside = true;  // to make room for another guest
     wire::Seats seats;           // what it takes of its host's NUMA nodes
     Index owed_step = kNone;     // where a plan for that, which has begun, has yet to send it
+    bool is_at_rest = false;     // it executes nothing, so it can't try a patch
 
     Risk risk_at(Index other) const {
       const auto found = std::ranges::find(tried, other, &std::pair<Index, Risk>::first);

@@ -55,6 +55,10 @@ Rehearsal rehearse(Layout layout, Index job, std::vector<Layout::Guest> bystande
            .urgent = rules.urgent};
   layout.max_in_flight = 0;
   layout.stragglers.clear();
+  // A canary passes only in a roll.
+  for (Layout::Host& host : layout.hosts) {
+    host.is_canary &= host.job == kNone || !layout.jobs[host.job].rolling;
+  }
   for (const Layout::Flow& flow : std::exchange(layout.flows, {})) {
     std::erase(layout.hosts[flow.source].labels, flow.label);
   }
@@ -70,7 +74,7 @@ Rehearsal rehearse(Layout layout, Index job, std::vector<Layout::Guest> bystande
   for (std::vector<Layout::Guest>* guests : {&layout.guests, &bystanders}) {
     for (Layout::Guest& guest : *guests) {
       guest.movable = true;
-      guest.under_notice = guest.avoids_canaries = false;
+      guest.under_notice = false;
       guest.barred.clear();
       guest.budgets.clear();  // budgets change only how long the job takes
     }

@@ -15,13 +15,6 @@ bool may_run_on(const Layout& layout, const Guest& guest, Index host) {
   return !layout.hosts[guest.host].steady || layout.can_run_on(guest, host);
 }
 
-bool can_run_elsewhere(const Layout& layout, const Guest& guest) {
-  for (Index host = 0; host < layout.hosts.size(); ++host) {
-    if (host != guest.host && may_run_on(layout, guest, host)) return true;
-  }
-  return false;
-}
-
 // Those that could start for the canary now, in the order in which they should. A guest that the
 // canary has refused comes last, since refusals count against a host only if their guests differ.
 // A slow source would hide slow firmware. Otherwise the least loaded host is emptied first, as the
@@ -46,10 +39,9 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
   TrialPlan trial;
   std::vector<Guest*> guests;
   for (Guest& guest : layout.guests) {
-    if (guest.job != job) continue;
-    guests.push_back(&guest);
-    trial.pinned_guests += guest.avoids_canaries || !can_run_elsewhere(layout, guest);
+    if (guest.job == job) guests.push_back(&guest);
   }
+  trial.guests = guests.size();
   if (guests.empty()) return trial;
 
   size_t all_guests = guests.size();
@@ -61,19 +53,23 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
   Spread spread(layout);
   for (const TrialHost& canary : canaries) {
     const auto avoids = [&](const Guest* guest) {
-      return guest->avoids_canaries && layout.hosts[canary.host].is_canary;
+      return guest->is_at_rest || (guest->avoids_canaries && layout.hosts[canary.host].is_canary);
     };
     const auto suits = [&](const Guest* guest) {
       return guest->pages <= canary.memory_pages &&
              layout.hosts[canary.host].nodes.fits(guest->seats) &&
              may_run_on(layout, *guest, canary.host) && !spread.forbids(*guest, canary.host);
     };
-    if (canary.guests == 0 && std::ranges::none_of(guests, suits)) {
-      trial.useless.push_back(canary.host);
-    } else if (canary.guests == 0 && std::ranges::none_of(guests, [&](const Guest* guest) {
-                 return suits(guest) && !avoids(guest);
-               })) {
-      trial.avoided.push_back(canary.host);
+    const auto has_room = [&](const Guest* guest) {
+      return guest->pages <= layout.hosts[canary.host].free_pages &&
+             !room.clashes(guest->label, canary.host);
+    };
+    const auto may_come = [&](const Guest* guest) {
+      return suits(guest) && !avoids(guest) && (canary.is_freeing_room || has_room(guest));
+    };
+    if (canary.guests == 0 && std::ranges::none_of(guests, may_come)) {
+      trial.left_empty.push_back(canary.host);
+      if (std::ranges::none_of(guests, suits)) trial.useless.push_back(canary.host);
     }
     size_t has = canary.guests;
     const size_t wanted = canary.needs_quick_source ? has + 1 : share;
@@ -98,6 +94,16 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
     }
   }
   return trial;
+}
+
+// Its own guests count, since they may come back.
+bool could_be_tried(const Layout& layout, Index job, Index host, uint64_t memory_pages) {
+  const auto may_come = [&](const Guest& guest) {
+    return guest.job == job && !guest.is_at_rest && !guest.avoids_canaries &&
+           (!layout.hosts[host].steady ||
+            (guest.pages <= memory_pages && may_run_on(layout, guest, host)));
+  };
+  return !layout.hosts[host].kept_closed && std::ranges::any_of(layout.guests, may_come);
 }
 
 }  // namespace ferry::fleet

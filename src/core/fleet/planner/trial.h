@@ -14,17 +14,21 @@ struct TrialHost {
   uint64_t memory_pages = 0;        // 0 if it is out of service
   uint32_t guests = 0;              // that it runs, or that are on their way to it
   bool needs_quick_source = false;  // to show its own speed, however many guests it has
+  bool is_freeing_room = false;     // it has an image that is to go
 };
 
 struct TrialPlan {
-  std::vector<Index> useless;        // empty canaries that can take none of the guests
-  std::vector<Index> avoided;        // and those that can take only guests which avoid canaries
+  std::vector<Index> left_empty;     // canaries that have no running guest, and can get none
+  std::vector<Index> useless;        // of those, the ones that can't run any of the guests
   std::vector<Index> to_show_speed;  // canaries that need a quick source, and are to get one
-  uint32_t pinned_guests = 0;        // of the job, which avoid canaries or can run on no other host
+  size_t guests = 0;                 // of the job
 };
 
 // Makes a canary the destination of some of the job's guests, until it has as many as the job's
 // hosts have on average. Those guests then go nowhere else, even if the canary refuses them.
 TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries);
+
+// Whether the host, with that much memory, could get a running guest once it is patched.
+bool could_be_tried(const Layout& layout, Index job, Index host, uint64_t memory_pages);
 
 }  // namespace ferry::fleet

@@ -94,8 +94,9 @@ class WavePlanner {
     const auto avoids = [&](const Layout::Guest& guest) {
       return guest.job == job_ && guest.avoids_canaries;
     };
-    const auto will_open = [](const Layout::Host& host) {
-      return host.is_canary && host.is_soaking && host.open && host.steady;
+    const auto will_open = [&](const Layout::Host& host) {
+      const bool may_pass = host.is_soaking || (host.gave_way && host.job == job_);
+      return host.is_canary && may_pass && host.open && host.steady;
     };
     return std::ranges::any_of(layout_.guests, avoids) &&
            std::ranges::any_of(layout_.hosts, will_open);

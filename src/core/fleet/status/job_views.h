@@ -16,6 +16,7 @@ bool is_unresolved(const Host& host);
 Duration soak_left(const Model& model, const Job& job, const Host& host);
 // How long a roll must still watch the hosts that it has patched.
 Duration watch_left(const Model& model, const Job& job);
+Duration watch_left(const Model& model, const Job& job, const Host& host);
 
 // These are empty unless the job must halt: for its failed hosts, or for any reason.
 std::string why_too_many_failed(const Job& job);

@@ -108,6 +108,7 @@ void Life::tell(wire::GuestStatus& status) const {
   status.set_powered_off(is_off && now() > state_since_ + kTimeForLibvirtToEndIt);
   status.set_suspended(!runs() && !is_off && !has_disk_error() && !status.crashed() &&
                        state_ != "suspended");
+  status.set_asleep(state_ == "suspended");
   status.set_reboots(notes_.reboots);
 }
 

@@ -1,0 +1,216 @@
+// No canary's place is freed without a soak, on a whole Cell.
+#include <gmock/gmock.h>
+
+#include "core/fleet/testing/rig.h"
+
+namespace ferry::fleet::testing::soaks {
+namespace {
+
+using ::testing::HasSubstr;
+
+std::string roll(const std::string& hosts = "all") {
+  return "kind: rolling hosts: '" + hosts + "' patch_level: 'new' canary_hosts: 1 soak_s: 30 ";
+}
+
+size_t count_flashed(const Rig& rig) {
+  return std::ranges::count_if(rig.hosts.hosts, [](const auto& entry) {
+    return !entry.second.powered || entry.second.self.patch_level() == "new";
+  });
+}
+
+bool await_soak(Rig& rig) {
+  return rig.run_until([&] { return rig.job().canary().state() == api::Canary::soaking; });
+}
+
+void keep_off_canaries(Rig& rig, const std::string& selector) {
+  api::Rules rules;
+  api::Rules::Policy& policy = *rules.add_policies();
+  policy.set_name("production");
+  policy.set_selector(selector);
+  policy.set_never_canary(true);
+  rig.cell->set_rules(rules);
+}
+
+wire::GuestCondition& condition(Rig& rig, const std::string& host, const std::string& vm) {
+  return *rig.hosts[host].images.at(vm).guest.mutable_condition();
+}
+
+TEST(Soaks, ARollWhoseHostsMayGetNoGuestWidensOnlyByEmptySoaks) {
+  for (const bool is_cordoned : {false, true}) {
+    Rig rig(2, 7, 2048);
+    for (const auto& [name, host] : rig.hosts.hosts) {
+      if (host.self.rack() != "r0") continue;
+      rig.create(name, name, 512);
+      if (is_cordoned) rig.command("cordon_host { host: '" + name + "' }");
+    }
+    const Time start = rig.now;
+    rig.submit(roll("r0") + (is_cordoned ? "" : "destination_selector: 'rack=r1'"));
+    for (const size_t flashed : {1, 3}) {
+      ASSERT_TRUE(rig.run_until([&] { return count_flashed(rig) >= flashed; }));
+      rig.run(25s);
+      EXPECT_EQ(count_flashed(rig), flashed);
+    }
+    EXPECT_EQ(rig.finish().state(), api::Job::completed);
+    EXPECT_THAT(rig.job().reason(), HasSubstr("proves only that the patch boots"));
+    EXPECT_LT(rig.now - start, 5 * 30s);
+  }
+}
+
+TEST(Soaks, ACordonOfAFewSecondsLeavesTheCanaryItsPlace) {
+  Rig rig(1, 3, 2048);
+  rig.create("vm", "r0h2", 512);
+  rig.submit(roll());
+  ASSERT_TRUE(rig.run_until([&] { return count_flashed(rig) == 1; }));
+  rig.command("cordon_host { host: 'r0h0' }");
+  rig.run(20s);
+  rig.command("uncordon_host: 'r0h0'");
+  rig.run(29s);
+  EXPECT_EQ(count_flashed(rig), 1U);
+  EXPECT_EQ(rig.vm("vm").host(), "r0h0");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST(Soaks, ASuspendedGuestProvesNothing) {
+  for (const bool any_runs : {true, false}) {
+    Rig rig(1, 3, 2048);
+    for (auto& [name, host] : rig.hosts.hosts) {
+      host.self.mutable_hypervisor()->set_qemu_version("7.2.19");
+      host.self.mutable_census();
+    }
+    rig.run(1s);
+    rig.create("idle", "r0h1", 256, "machine {}");
+    if (any_runs) rig.create("web", "r0h2", 512);
+    rig.after_step = [&] {
+      for (const auto& [name, host] : rig.hosts.hosts) {
+        if (host.images.contains("idle")) condition(rig, name, "idle").set_suspended(true);
+      }
+    };
+    rig.run(1s);
+    rig.submit(roll());
+    ASSERT_TRUE(await_soak(rig));
+    EXPECT_EQ(rig.hosts["r0h0"].images.contains("web"), any_runs);
+    EXPECT_EQ(rig.finish().state(), api::Job::completed);
+    EXPECT_EQ(rig.job().reason().empty(), any_runs) << rig.job().reason();
+  }
+}
+
+TEST(Soaks, ARestartFailsTheCanaryThoughItsGuestIsSplitOrTheCellHasNoLeader) {
+  for (const std::string form : {"split", "election", "shutdown"}) {
+    Rig rig(1, 2, 4096);
+    rig.create("vm", "r0h1", 2048);
+    rig.submit(roll());
+    rig.await("vm", wire::GuestReport::SPLIT);
+    if (form != "split") {
+      ASSERT_TRUE(await_soak(rig));
+      rig.depose();
+    }
+    wire::GuestCondition& guest = condition(rig, "r0h0", "vm");
+    form == "shutdown" ? guest.set_trouble(guest.SHUT_DOWN) : guest.set_reboots(1);
+    if (form != "split") rig.elect();
+    rig.run(60s);
+    EXPECT_THAT(rig.job().reason(), HasSubstr("vm rebooted or shut down on it")) << form;
+    EXPECT_EQ(count_flashed(rig), 1U);
+  }
+}
+
+TEST(Soaks, RebootsOnOtherHostsAreNotHeldAgainstTheCanary) {
+  Rig rig(1, 2, 4096);
+  rig.hosts.precopies = true;
+  rig.create("vm", "r0h1", 2048);
+  rig.submit(roll());
+  ASSERT_TRUE(await_soak(rig));
+  rig.command("pause_job: 'job'");
+  rig.submit("kind: migrate vm: 'vm'", "away");
+  ASSERT_EQ(rig.finish("away").state(), api::Job::completed);
+  condition(rig, "r0h1", "vm").set_reboots(1);
+  rig.run(2s);
+  rig.command("resume_job: 'job'");
+  rig.await("vm", wire::GuestReport::INCOMING);
+  for (const char* host : {"r0h0", "r0h1"}) condition(rig, host, "vm").set_reboots(2);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+}
+
+TEST(Soaks, ACanaryWhoseReportsAreLateKeepsItsGuestAndItsPlace) {
+  Rig rig(1, 3, 2048);
+  rig.create("web", "r0h1", 512);
+  rig.create("confined", "r0h1", 256, "host_selector: 'name!=r0h0'");
+  rig.submit(roll("r0h0") + "hosts: 'r0h1'");
+  rig.await("web", wire::GuestReport::SPLIT).lags = true;
+  rig.run(1200ms);
+  rig.hosts["r0h0"].lags = false;
+  rig.run(28s);
+  EXPECT_EQ(count_flashed(rig), 1U);
+  EXPECT_EQ(rig.finish().reason(), "");
+}
+
+TEST(Soaks, TheTimesOfShortLivedGuestsAddUp) {
+  Rig rig(1, 2, 2048);
+  rig.submit(roll());
+  ASSERT_TRUE(await_soak(rig));
+  for (const std::string name : {"a", "b", "c"}) {
+    EXPECT_EQ(count_flashed(rig), 1U);
+    rig.create(name, "r0h0", 256);
+    rig.run(12s);
+    rig.command("delete_vm: '" + name + "'");
+    rig.run(1s);
+  }
+  EXPECT_EQ(rig.job().canary().proven_size(), 1);
+}
+
+TEST(Soaks, MovesBetweenOtherHostsDoNotStartAnEmptyOneAgain) {
+  Rig rig(2, 2, 2048);
+  rig.create("other", "r1h0", 512, "host_selector: 'rack=r1'");
+  rig.submit(roll("r0"));
+  for (const char* id : {"a", "b", "c", "d", "e"}) {
+    rig.run(10s);
+    rig.submit("kind: migrate vm: 'other'", id);
+  }
+  EXPECT_EQ(count_flashed(rig), 2U);
+}
+
+TEST(Soaks, ACanaryThatGaveWayPassesIfNoOtherHostCanBeEmptiedWithoutIt) {
+  Rig rig(1, 3, 2048);
+  for (const char* host : {"r0h1", "r0h2"}) rig.create(host, host, 1536);
+  rig.create("test", "r0h1", 128, "host_selector: 'name!=r0h0'");
+  keep_off_canaries(rig, "name!=test");
+  rig.submit(roll());
+  rig.run(30s);
+  EXPECT_EQ(rig.host("r0h0").vms(), 0U);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+}
+
+TEST(Soaks, TheCanaryOfACancelledRollIsStillOneAndSoaksInTheNext) {
+  Rig rig(1, 3, 2048);
+  for (const char* host : {"r0h1", "r0h2"}) rig.create(host, host, 512);
+  keep_off_canaries(rig, "name");
+  rig.submit(roll());
+  ASSERT_TRUE(await_soak(rig));
+  rig.command("cancel_job: 'job'");
+  rig.run(2s);
+  rig.elect();
+  keep_off_canaries(rig, "name");
+  rig.run(5s);
+  const std::string create = "create_vm { id: 'new' memory_mib: 256 host: 'r0h0' }";
+  EXPECT_THAT(rig.command(create).error().message(), HasSubstr("is a canary"));
+  rig.submit(roll(), "again");
+  rig.run(29s);
+  EXPECT_EQ(count_flashed(rig), 1U);
+  EXPECT_EQ(rig.host("r0h0").vms(), 0U);
+  EXPECT_EQ(rig.finish("again").state(), api::Job::completed);
+  EXPECT_FALSE(rig.command(create).has_error());
+}
+
+TEST(Soaks, ANewPolicyStopsAPrecopyToTheCanary) {
+  Rig rig(1, 2, 8192);
+  rig.hosts.precopies = true;
+  rig.create("vm", "r0h1", 4096);
+  rig.submit(roll());
+  ASSERT_TRUE(rig.run_until([&] { return rig.job().bytes_done() > 0; }));
+  keep_off_canaries(rig, "name");
+  rig.run(25s);
+  EXPECT_EQ(rig.vm("vm").host(), "r0h1");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing::soaks
