@@ -35,9 +35,13 @@ std::string describe_immovable(const Inventory& inventory) {
     if (example.empty()) example = why;
   }
   for (const api::Vm& vm : inventory.vms()) {
-    if (vm.unmovable().empty() || !in_job.contains(vm.host())) continue;
+    const std::string why =
+        vm.state() == api::Vm::unresponsive
+            ? "it is unresponsive. To plan as if it were well, take out its state"
+            : vm.unmovable();
+    if (why.empty() || !in_job.contains(vm.host())) continue;
     stuck.insert(vm.host());
-    if (example.empty()) example = fmt::format("{} can't move: {}", vm.id(), vm.unmovable());
+    if (example.empty()) example = fmt::format("{} can't move: {}", vm.id(), why);
   }
   if (stuck.empty()) return "";
   return fmt::format("It does not fit, since {} can't be made safe to reboot: {}. For example, {}.",

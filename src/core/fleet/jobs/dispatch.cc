@@ -53,6 +53,7 @@ using HostStage = Layout::Host::Stage;
 using FlowStage = Layout::Flow::Stage;
 
 constexpr size_t kTicketWords = 4;
+constexpr uint32_t kFailuresInARow = 3;  // and another guest had better step aside
 // About how long a release takes to become pages on the wire.
 constexpr double kReleaseLeadS = 0.03;
 // A shorter pause is probably a stream being replaced, and will want its links back at once.
@@ -180,7 +181,7 @@ class Survey {
 
   void limit_budgets(const Places& granted) { rules_.limit_budgets(granted); }
 
-  // The guests that no job is to move.
+  // The guests that no job is to move for now.
   struct Bystanders {
     std::vector<const Vm*> vms;
     std::vector<Layout::Guest> guests;
@@ -188,11 +189,16 @@ class Survey {
   Bystanders bystanders(Index job) {
     Bystanders all;
     if (jobs[job]->is(api::JobRequest::migrate)) return all;
+    std::set<const Vm*> taken = migrants_;
+    for (Index index = 0; index < guests.size(); ++index) {
+      if (layout.is_due(layout.guests[index])) taken.insert(guests[index]);
+    }
     for (Index index = 0; index < hosts.size(); ++index) {
       const Layout::Host& host = layout.hosts[index];
-      if (host.stage != HostStage::kSettled || !host.open) continue;
+      const bool awaits_other_roll = host.stage == HostStage::kWaiting && host.job != job;
+      if ((host.stage != HostStage::kSettled && !awaits_other_roll) || !host.open) continue;
       for (const Vm* vm : *hosts[index]->vms) {
-        if (!vm->status->can_be_planned() || migrants_.contains(vm)) continue;
+        if (!vm->status->can_be_planned() || taken.contains(vm)) continue;
         all.vms.push_back(vm);
         all.guests.push_back(lay_out(*vm, index, job));
       }
@@ -205,7 +211,14 @@ class Survey {
     const Bystanders all = bystanders(job);
     const auto joined = fleet::make_room(layout, job, all.guests, is_stuck);
     if (!joined) return false;
-    for (const Index index : *joined) guests.push_back(all.vms[index]);
+    for (const Index index : *joined) {
+      // A guest belongs to one job at a time, or each would keep replacing the other's notice.
+      if (const auto listed = std::ranges::find(guests, all.vms[index]); listed != guests.end()) {
+        layout.guests.erase(layout.guests.begin() + (listed - guests.begin()));
+        guests.erase(listed);
+      }
+      guests.push_back(all.vms[index]);
+    }
     return true;
   }
 
@@ -337,6 +350,7 @@ class Survey {
     guest.movable &= !guest.under_notice;
     // Once for each job, so that no guest is pushed to and fro.
     guest.may_step_aside = !vm.status->is_sick() && !has_stepped_aside(*jobs[job], vm);
+    guest.keeps_failing = vm.attempts->failed >= kFailuresInARow;
     if (const Host* step = owed_step(model_, *jobs[job], vm);
         step && !pace_of(layout, guest, step->index_in_plan).is_hopeless()) {
       guest.owed_step = step->index_in_plan;
@@ -408,9 +422,8 @@ class Survey {
   RuleLayout rules_{layout};
 };
 
-// Returns whether the job can empty none of the hosts that it has left.
-bool turn_hosts(Model& model, Survey& survey, Index job) {
-  const Wave wave = plan_wave(survey.layout, job);
+Wave turn_hosts(Model& model, Survey& survey, Index job) {
+  Wave wave = plan_wave(survey.layout, job);
   apply(wave, survey.layout);
   survey.jobs[job]->watch.awaits_canary = wave.awaits_canary;
   for (const Index index : wave.begin) transition(model, *survey.hosts[index], Turn::kBegin);
@@ -418,7 +431,7 @@ bool turn_hosts(Model& model, Survey& survey, Index job) {
     give_back(model, *survey.hosts[wave.give_back]);
     survey.layout.hosts[wave.give_back].open = false;  // until its cordon is lifted
   }
-  return wave.stuck;
+  return wave;
 }
 
 std::string id_of_move(Model& model, const Vm& vm, const Host& destination) {
@@ -568,6 +581,16 @@ std::map<const Vm*, PlannedStep> steps_of(const Survey& survey, Index job, const
   return steps;
 }
 
+// Why a job would not move a guest for which it has a place; empty if it would.
+std::string why_it_would_stay(const Model& model, const Job& job, const Vm& vm) {
+  if (vm.status->state == api::Vm::unresponsive) {
+    return "it is unresponsive, and can't move until it answers";
+  }
+  const double left_s = window_left_s(model, job);
+  if (left_s <= 0) return "the job's window has closed";
+  return left_s <= notice_s(job, vm) ? "its notice would outlast the job's window" : "";
+}
+
 }  // namespace
 
 void dispatch(Model& model, Scope scope) {
@@ -587,11 +610,11 @@ void dispatch(Model& model, Scope scope) {
 
   Survey survey(model, scope);
   if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
-  std::vector<bool> stuck(survey.jobs.size());
+  std::vector<Wave> waves(survey.jobs.size());
   for (Index job = 0; job < survey.jobs.size(); ++job) {
     const Layout::Job& rules = survey.layout.jobs[job];
     if (scope != Scope::kWaves || !rules.rolling || rules.paused) continue;
-    stuck[job] = !lacks_time_to_patch(model, *survey.jobs[job]) && turn_hosts(model, survey, job);
+    if (!lacks_time_to_patch(model, *survey.jobs[job])) waves[job] = turn_hosts(model, survey, job);
     load_trial_hosts(model, *survey.jobs[job], survey.layout, job, survey.hosts);
   }
 
@@ -602,19 +625,28 @@ void dispatch(Model& model, Scope scope) {
     if (!owing) owing = jobs_owing_steps(model);
     return owing->contains(survey.jobs[job]->id);
   };
-  for (Index job = 0; job < survey.jobs.size(); ++job) {
+  std::vector<Index> by_urgency(survey.jobs.size());
+  std::iota(by_urgency.begin(), by_urgency.end(), 0);
+  std::ranges::stable_partition(by_urgency,
+                                [&](Index job) { return survey.layout.jobs[job].urgent; });
+  bool has_begun_a_plan = false;
+  for (const Index job : by_urgency) {
     const bool is_evacuation = survey.jobs[job]->is(api::JobRequest::evacuate);
-    const bool is_stuck = is_evacuation ? fits_nowhere(survey.layout, job, moves) : stuck[job];
+    const bool is_stuck =
+        is_evacuation ? fits_nowhere(survey.layout, job, moves) : waves[job].lacks_room;
     const bool goes_on = is_evacuation &&
                          std::ranges::count(survey.layout.flows, job, &Layout::Flow::job) == 0 &&
                          owes_steps(job);
     if (!is_stuck && !goes_on) continue;
-    makes_room[job] = survey.make_room(job, is_stuck);
-    if (!makes_room[job]) continue;
+    // Two plans that begin at once would count on the same room, so the second waits its turn.
+    makes_room[job] = has_begun_a_plan || survey.make_room(job, is_stuck);
+    if (has_begun_a_plan || !makes_room[job]) continue;
     if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
     moves = plan_moves(survey.layout);
     keep_plan(model, *survey.jobs[job], steps_of(survey, job, moves));
-    break;  // two plans would count on the same room
+    has_begun_a_plan = std::ranges::any_of(moves.starts, [&](const Moves::Start& start) {
+      return survey.layout.guests[start.guest].job == job;
+    });
   }
   for (const Index index : moves.leaves) {
     withdraw_migration(model, *survey.flows[survey.layout.stragglers[index].flow],
@@ -640,7 +672,7 @@ void dispatch(Model& model, Scope scope) {
     Vm::Plan& plan = survey.guests[index]->plan;
     plan.wait = moves.waits[index];
     if (plan.wait == Wait::kHostsTurn &&
-        (stuck[guest.job] || survey.hosts[guest.host]->status->has_unknown_domains)) {
+        (waves[guest.job].stuck || survey.hosts[guest.host]->status->has_unknown_domains)) {
       plan.wait = why_no_turn(survey.layout, guest);
     }
     if (makes_room[guest.job] && cannot_fit(plan.wait)) plan.wait = Wait::kRoomBeingMade;
@@ -660,7 +692,7 @@ void dispatch(Model& model, Scope scope) {
     const Vm& vm = *survey.guests[index];
     const Job& job = *survey.jobs[guest.job];
     vm.plan.wait = Wait::kNotPlanned;
-    job.stuck_since.reset();
+    job.stuck.reset();
     vm.host().watch.has_sent = true;
     if (guest.tests_its_host) vm.host().watch.tested_at = model.awake();
     if (narrows_spread && job.request().destination().empty()) {
@@ -707,6 +739,18 @@ api::Plan dry_run(const Model& model, const Job& job) {
     waiting.set_fits_nowhere(cannot_fit(unplaced.wait) &&
                              !with_policies.contains(survey.hosts[unplaced.host]));
     waiting.set_reason(describe(unplaced.wait, survey.misfit(unplaced.guest, unplaced.wait)));
+  }
+  std::set<const Vm*> listed;
+  for (const auto& [vm, wait] : left) listed.insert(vm);
+  for (const Rehearsal::Move& planned : rehearsal.moves) {
+    const Vm& vm = *survey.guests[planned.guest];
+    const std::string why = why_it_would_stay(model, job, vm);
+    if (why.empty() || !listed.insert(&vm).second) continue;
+    plan.set_fits(false);
+    api::Waiting& waiting = *plan.add_unplaced();
+    waiting.set_vm(vm.name());
+    waiting.set_host(vm.host().name());
+    waiting.set_reason(why);
   }
   add_blocked_hosts(model, job.request(), plan);
   return plan;

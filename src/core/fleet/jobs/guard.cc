@@ -7,6 +7,7 @@
 
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/put_off.h"
 #include "core/fleet/jobs/soak.h"
 #include "core/fleet/model/hosts_down.h"
@@ -80,6 +81,12 @@ struct Tally {
   Canary::State state = Canary::patching;  // of those that are unproven
 };
 
+bool awaits_notice(const Model& model, const Job& job, const Host& host) {
+  const auto is_owed = [&](const Vm* vm) { return is_under_notice(model, job, *vm); };
+  return host.phase() == Phase::WAITING && model.unix_time() < job.notices_end_at &&
+         std::ranges::any_of(*host.vms, is_owed);
+}
+
 std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
   std::map<std::string, Tally> tallies;
   for (const Host* host : job.status->hosts) {
@@ -91,8 +98,8 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
       continue;
     }
     // A host that falls silent before its patch does not hold up the others.
-    const bool can_go =
-        status.reachable && status.blocker.empty() && !is_put_off(model, job, *host);
+    const bool can_go = status.reachable && status.blocker.empty() &&
+                        !is_put_off(model, job, *host) && !awaits_notice(model, job, *host);
     tally.waiting += host->phase() == Phase::WAITING && can_go;
     tally.emptying += host->phase() == Phase::EMPTYING && can_go;
     // An earlier roll's canary becomes this one's as soon as it is heard.

@@ -7,18 +7,18 @@
 namespace ferry::fleet {
 namespace {
 
-uint32_t period_s(const Job& job, const Vm& vm) {
-  return job.request().urgent() ? 0 : vm.treatment->policy.notice_s();
-}
-
 double end_of_notice(const Job& job, const Vm& vm) {
-  return vm.intent->notice.given_at() + period_s(job, vm);
+  return vm.intent->notice.given_at() + notice_s(job, vm);
 }
 
 }  // namespace
 
+uint32_t notice_s(const Job& job, const Vm& vm) {
+  return job.request().urgent() ? 0 : vm.treatment->policy.notice_s();
+}
+
 bool is_under_notice(const Model& model, const Job& job, const Vm& vm) {
-  return period_s(job, vm) > 0 &&
+  return notice_s(job, vm) > 0 &&
          (vm.intent->notice.job() != job.id || model.unix_time() < end_of_notice(job, vm));
 }
 

@@ -6,6 +6,8 @@
 
 namespace ferry::fleet {
 
+uint32_t notice_s(const Job& job, const Vm& vm);  // that the job owes the guest
+
 // Whether the job must not move the guest yet. An urgent job announces its notices, but waits for
 // none.
 bool is_under_notice(const Model& model, const Job& job, const Vm& vm);

@@ -156,7 +156,14 @@ void run_again(Model& model, const Host& host) {
 }
 
 void note_patch_time(Model& model, const Job& job, const Host& host) {
-  const double taken_s = to_seconds(time_in_patch(model, host));
+  double taken_s = to_seconds(time_in_patch(model, host));
+  // An earlier leader's clock may be wrong, but no patch outlasts its deadline.
+  const double began_at = host.attempt().patch_began_at;
+  if (began_at > 0 && !host.watch.saw_patch_begin) {
+    const uint32_t deadline_s = job.request().patch_deadline_s();
+    const double most_s = deadline_s > 0 ? deadline_s : kDefaultPatchDeadlineS;
+    taken_s = std::max(taken_s, std::min(model.unix_time() - began_at, most_s));
+  }
   if (taken_s > job.record->view().longest_patch_s()) {
     model.edit(job).mutable_view()->set_longest_patch_s(taken_s);
   }
@@ -253,6 +260,13 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
   if (is_down(host) && !lacking_command(model, job).empty()) return;
   if (host.phase() == Phase::PATCHING) return advance_patching(model, job, host);
   if (host.phase() == Phase::CHECKING) advance_checking(model, job, host);
+}
+
+void note_patch_began(Model& model, const Host& host) {
+  host.watch.patch_began = true;
+  if (host.attempt().patch_began_at > 0) return;
+  model.edit(host).attempt.patch_began_at = model.unix_time();
+  host.watch.saw_patch_begin = true;
 }
 
 void note_patch(Model& model, const Host& host, const std::string& failure, bool is_settled) {

@@ -18,4 +18,7 @@ void note_patch(Model& model, const Host& host, const std::string& failure,
 // Whether it takes one of its roll's places for hosts that are down.
 bool counts_as_down(const Model& model, const Job& job, const Host& host);
 
+// Its command has got the host's lock, and is about to run.
+void note_patch_began(Model& model, const Host& host);
+
 }  // namespace ferry::fleet

@@ -32,16 +32,21 @@ size_t count_patched(const Rig& rig) {
       rig.hosts.hosts, [](const auto& entry) { return entry.second.self.patch_level() == "new"; });
 }
 
-ModelHosts::Host& pass_canary(Rig& rig) {
-  ModelHosts::Host& canary = begin_soak(rig);
-  EXPECT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::passed; }));
-  return canary;
+// Returns the rack of the first. The second is in another, and can prove the patch.
+std::string begin_two_soaks(Rig& rig) {
+  give_each_a_guest(rig);
+  rig.submit(
+      "kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 2 soak_s: 60 patch_deadline_s: "
+      "100");
+  EXPECT_TRUE(rig.run_until([&] { return rig.job().hosts().done() == 2; }));
+  rig.run(5s);
+  return rig.host(rig.job().canary().hosts(0)).rack();
 }
 
-TEST(SilentRacks, TheRestOfTheFleetIsPatchedWhileAProvenCanarysRackFlapsOrIsAway) {
+TEST(SilentRacks, TheRestOfTheFleetIsPatchedWhileOneCanarysRackFlapsOrIsAway) {
   for (const Duration calm : {0s, 20s}) {
     Rig rig(3, 3, 4096);
-    const std::string rack = pass_canary(rig).self.rack();
+    const std::string rack = begin_two_soaks(rig);
     for (int turn = 0; turn < 200 && count_patched(rig) < 7; ++turn) {
       cut_rack(rig, rack, true);
       rig.run(5s);
@@ -180,7 +185,7 @@ TEST(SilentRacks, ElectionsWhileOneFlapsFailNoHost) {
 TEST(SilentRacks, OneThatFellSilentBeforeAnElectionHoldsNothingUp) {
   for (const Duration before : {0s, 60s}) {
     Rig rig(3, 3, 4096);
-    const std::string rack = pass_canary(rig).self.rack();
+    const std::string rack = begin_two_soaks(rig);
     cut_rack(rig, rack, true);
     rig.run(before);
     rig.elect();

@@ -8,6 +8,7 @@ namespace {
 // A host is slow if its best rate, over this much time, is this many times below its rate before.
 constexpr Duration kTimeToShowSpeed = 3s;
 constexpr double kMuchSlower = 10;
+constexpr double kWorthRecording = 1.1;
 constexpr double kRatesVary = 1.5;  // between two readings of one link
 // A patch is taken to be quick if so many hosts have been quick with it, for each that has not.
 constexpr size_t kQuickForEachOther = 8;
@@ -61,7 +62,9 @@ void weigh_rate(Model& model, const Host& host, const std::vector<const Host*>& 
   }
   if (watch.measured_for < kTimeToShowSpeed) return;
   if (!host.may_have_patch()) {
-    watch.shown_rate = watch.best_rate;
+    if (watch.best_rate > kWorthRecording * before) {
+      model.edit(host).attempt.before.rate = watch.best_rate;
+    }
     return;
   }
   judge(model, host);

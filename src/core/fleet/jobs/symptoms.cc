@@ -102,8 +102,8 @@ bool has_gone_back(Model& model, const Job& job, const Host& host) {
   return !is_restored(model, job) && has_lost_level(job, host);
 }
 
-// A switch that reboots silences a whole rack, and firmware that freezes a host only that one. Ask
-// just as the host is missed, since a rack's hosts don't all come back at once.
+// A switch that reboots silences a whole rack, and firmware that freezes a host only that one. A
+// rack's hosts don't all come back at once, so a neighbour must have been heard all along.
 bool has_just_fallen_silent_alone(const Model& model, const Host& host) {
   if (host.status->as_of == 0 || model.cell->isolated ||
       model.silence(host) >= model.settings.silence_limit + 1s) {
@@ -112,6 +112,7 @@ bool has_just_fallen_silent_alone(const Model& model, const Host& host) {
   return std::ranges::any_of(model.hosts(), [&](const auto& entry) {
     const Host& other = entry.second;
     return other.rack() == host.rack() && other.status->reachable &&
+           *other.heard_since <= *host.heard_at + model.settings.quiet_limit / 2 &&
            model.silence(other) < model.settings.quiet_limit && !other.report->over_fallback();
   });
 }

@@ -70,7 +70,7 @@ const Row& row_for(const Attempt& attempt, Turn turn) {
 }
 
 Attempt::Baseline baseline_of(const Host& host) {
-  const double shown = host.watch.shown_rate;
+  const double shown = host.attempt().before.rate;
   return {.hardware = hardware_of(host),
           .abilities = abilities_of(host),
           .pages = host.status->recorded.memory_pages,
@@ -85,6 +85,8 @@ void transition(Model& model, const Host& host, Turn turn) {
   if (turn == Turn::kFoundPatched && has_untried_patch(host)) turn = Turn::kFoundUntried;
   const Row& row = row_for(attempt, turn);
 
+  if (turn == Turn::kJoin) attempt.before.rate = 0;
+  if (row.evidence != kKept) attempt.patch_began_at = 0;
   if (row.evidence == kBegun) attempt.before = baseline_of(host);
   if (row.evidence == kBegun && row.to != kWatched) intent.uncleared_by.clear();
   if (turn == Turn::kSaidSafe || row.to == kProven) intent.untried_level.reset();

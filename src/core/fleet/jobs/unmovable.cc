@@ -10,13 +10,11 @@ namespace ferry::fleet {
 namespace {
 
 using Policy = api::Rules::Policy;
+using Unplaced = std::vector<std::pair<const Vm*, Wait>>;
 
 constexpr Duration kRunAgainAfter = 5min;
 // A roll puts the guest's host off for so long, so that other cells don't wait for its canary.
 constexpr Duration kLookAgainAfter = 10s;
-
-// The guests that share its host, and only wait for that, are not asked.
-bool is_unmovable(Wait wait) { return cannot_fit(wait) && wait != Wait::kHostStuck; }
 
 Policy::IfUnmovable policy_for(const Model& model, const Job& job, const Vm& vm) {
   const Policy::IfUnmovable wanted = vm.treatment->policy.if_unmovable();
@@ -24,6 +22,30 @@ Policy::IfUnmovable policy_for(const Model& model, const Job& job, const Vm& vm)
                            (wanted != Policy::skip_host || job.is(api::JobRequest::rolling)) &&
                            (wanted != Policy::command || model.settings.unmovable_command);
   return is_possible ? wanted : Policy::fail;
+}
+
+// The guests whose policies decide. Those that only wait for a neighbour are not asked. If each of
+// a host's guests fits, but not all, one answers for them, since a command may delete its guest.
+std::vector<const Vm*> find_unmovable(const Model& model, const Job& job,
+                                      const Unplaced& unplaced) {
+  const auto rank = [&](const Vm* vm) {
+    return std::pair(policy_for(model, job, *vm) != Policy::fail, vm->spec->pages());
+  };
+  std::vector<const Vm*> found;
+  std::map<std::string_view, const Vm*> of_crowded_hosts;
+  for (const auto& [vm, wait] : unplaced) {
+    if (wait == Wait::kHostStuck) {
+      const Vm*& chosen = of_crowded_hosts[vm->host().id];
+      if (chosen == nullptr || rank(vm) > rank(chosen)) chosen = vm;
+    } else if (cannot_fit(wait)) {
+      found.push_back(vm);
+    }
+  }
+  for (const Vm* vm : found) of_crowded_hosts.erase(vm->host().id);
+  for (const auto& [host, vm] : of_crowded_hosts) {
+    if (vm->host().status->blocker.empty()) found.push_back(vm);
+  }
+  return found;
 }
 
 void run_command(Model& model, const Job& job, const Vm& vm, std::optional<Time>& ran_at) {
@@ -37,9 +59,11 @@ void run_command(Model& model, const Job& job, const Vm& vm, std::optional<Time>
 
 bool follow_unmovable_policies(Model& model, const Job& job) {
   bool goes_on = false;
-  for (const Vm* vm : waiting_guests(model, job)) {
+  Unplaced unplaced;
+  for (const Vm* vm : waiting_guests(model, job)) unplaced.emplace_back(vm, vm->plan.wait);
+  for (const Vm* vm : find_unmovable(model, job, unplaced)) {
     const Policy::IfUnmovable policy = policy_for(model, job, *vm);
-    if (policy == Policy::fail || !is_unmovable(vm->plan.wait)) continue;
+    if (policy == Policy::fail) continue;
     goes_on = true;
     const Host& host = vm->host();
     if (policy == Policy::skip_host) {
@@ -56,12 +80,11 @@ bool follow_unmovable_policies(Model& model, const Job& job) {
   return goes_on;
 }
 
-std::set<const Host*> find_hosts_with_policies(
-    const Model& model, const Job& job, const std::vector<std::pair<const Vm*, Wait>>& unplaced) {
+std::set<const Host*> find_hosts_with_policies(const Model& model, const Job& job,
+                                               const Unplaced& unplaced) {
   std::set<const Host*> with;
   std::set<const Host*> without;
-  for (const auto& [vm, wait] : unplaced) {
-    if (!is_unmovable(wait)) continue;
+  for (const Vm* vm : find_unmovable(model, job, unplaced)) {
     (policy_for(model, job, *vm) == Policy::fail ? without : with).insert(&vm->host());
   }
   std::erase_if(with, [&](const Host* host) { return without.contains(host); });

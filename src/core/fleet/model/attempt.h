@@ -87,6 +87,7 @@ struct Attempt {
   Stage stage = kWaiting;
   Stage failed_in = kWaiting;
   bool is_canary = false;
+  double patch_began_at = 0;  // the Unix time of its command's first run
   Visit visit;
   Baseline before;
   Findings findings;

@@ -90,6 +90,7 @@ Attempt attempt_in(const Record& record) {
                   .first_level = record.patch_level(),
                   .stage = stage_in(record),
                   .is_canary = record.canary(),
+                  .patch_began_at = record.patch_began_at(),
                   .visit = {.boot = record.phase_incarnation(),
                             .awaits_room = record.awaits_room(),
                             .is_skipped = record.skipped()},
@@ -119,6 +120,7 @@ void write_attempt(const Attempt& attempt, Record& record) {
   record.set_phase(attempt.phase());
   record.set_trial(trial_in(attempt.reached()));
   record.set_canary(attempt.is_canary);
+  record.set_patch_began_at(attempt.patch_began_at);
 
   record.set_phase_incarnation(attempt.visit.boot);
   record.set_awaits_room(attempt.visit.awaits_room);

@@ -110,6 +110,7 @@ struct Layout {
     wire::Seats seats;           // what it takes of its host's NUMA nodes
     Index owed_step = kNone;     // where a plan for that, which has begun, has yet to send it
     bool is_at_rest = false;     // it executes nothing, so it can't try a patch
+    bool keeps_failing = false;  // its moves do, as when they are vetoed
 
     Risk risk_at(Index other) const {
       const auto found = std::ranges::find(tried, other, &std::pair<Index, Risk>::first);
@@ -178,6 +179,10 @@ struct Layout {
   bool can_run_on(const Guest& guest, Index host) const {
     return !contains(guest.unfit_kinds, hosts[host].kind) &&
            (guest.selection == kNone || selections[guest.selection][host]);
+  }
+
+  bool is_last_resort(Index job, const Host& host) const {
+    return host.last_resort && (host.job != job || host.stage == Host::Stage::kWaiting);
   }
 
   // A guest of a rolling job stays put until its host's turn, unless it is sent somewhere.

@@ -32,19 +32,34 @@ std::pair<size_t, uint64_t> cost_of(const Steps& steps) {
   return {steps.size(), pages};
 }
 
+// What a plan may use, though it would rather not.
+struct Leeway {
+  bool last_resorts = false;
+  bool failing_guests = false;
+};
+// Waiting for a guest costs only time, so that comes before a host whose patch is in doubt.
+constexpr Leeway kLeeways[] = {{false, false}, {false, true}, {true, false}, {true, true}};
+
 class RoomMaker {
  public:
-  RoomMaker(const Layout& layout, Index job, std::span<const Guest> bystanders)
-      : layout_(layout), packing_(layout), guests_(layout.hosts.size()) {
+  RoomMaker(const Layout& layout, Index job, std::span<const Guest> bystanders, Leeway leeway)
+      : layout_(layout), leeway_(leeway), packing_(layout), guests_(layout.hosts.size()) {
     for (const Guest& guest : layout.guests) {
       if (guest.job == job) guests_[guest.host].push_back(&guest);
     }
     const Stage to_empty = layout.jobs[job].rolling ? Stage::kWaiting : Stage::kEmptying;
     for (Index index = 0; index < layout.hosts.size(); ++index) {
       const Layout::Host& host = layout.hosts[index];
-      if (host.steady && host.open && !host.suspect) holes_.push_back(index);
+      if (!leeway.last_resorts && layout.is_last_resort(job, host)) {
+        packing_.leave_out(index);
+      } else if (host.steady && host.open && !host.suspect) {
+        holes_.push_back(index);
+      }
+      const bool is_for_later =
+          layout.jobs[job].rolling &&
+          (host.put_off || std::ranges::any_of(guests_[index], &Guest::under_notice));
       if (host.steady && host.job == job && host.stage == to_empty && !host.blocked &&
-          !guests_[index].empty()) {
+          !is_for_later && !guests_[index].empty()) {
         sources_.push_back(index);
       }
     }
@@ -67,8 +82,8 @@ class RoomMaker {
     };
     if (left.empty() || std::ranges::any_of(sources_, fits_as_it_is)) return {};
     const auto can_go = [&](const Guest* guest) {
-      return guest->may_step_aside && guest->destination == kNone &&
-             contains(holes_, guest->owed_step) && packing_.fits(*guest, guest->owed_step) &&
+      return is_willing(*guest) && contains(holes_, guest->owed_step) &&
+             packing_.fits(*guest, guest->owed_step) &&
              packing_.suits(*guest, guest->owed_step, Reach::kUnpatched);
     };
     Steps steps;
@@ -101,6 +116,11 @@ class RoomMaker {
   }
 
  private:
+  bool is_willing(const Guest& guest) const {
+    return guest.may_step_aside && guest.destination == kNone &&
+           (leeway_.failing_guests || !guest.keeps_failing);
+  }
+
   bool may_be_emptied(Index source) const {
     uint64_t free_pages = 0;
     for (const Index host : holes_) free_pages += host == source ? 0 : packing_.free_pages(host);
@@ -136,8 +156,7 @@ class RoomMaker {
     for (const Index host : holes_) {
       Guests willing = guests_[host];
       std::erase_if(willing, [&](const Guest* one) {
-        return !one->may_step_aside || one->destination != kNone ||
-               std::ranges::count(earlier, one, &Step::guest) > 0;
+        return !is_willing(*one) || std::ranges::count(earlier, one, &Step::guest) > 0;
       });
       if (packing_.free_pages(host) + pages_of(willing) < guest.pages) continue;
       if (!packing_.suits(guest, host, Reach::kNarrowing)) continue;
@@ -173,11 +192,28 @@ class RoomMaker {
   }
 
   const Layout& layout_;
+  const Leeway leeway_;
   Packing packing_;
   std::vector<Guests> guests_;  // of each host, the largest first
   std::vector<Index> sources_;
   std::vector<Index> holes_;
 };
+
+Steps find_steps(const Layout& layout, Index job, std::span<const Guest> bystanders,
+                 bool is_stuck) {
+  const bool any_last_resort = std::ranges::any_of(layout.hosts, &Layout::Host::last_resort);
+  const bool any_fails = std::ranges::any_of(layout.guests, &Guest::keeps_failing) ||
+                         std::ranges::any_of(bystanders, &Guest::keeps_failing);
+  for (const Leeway leeway : kLeeways) {
+    if ((leeway.last_resorts && !any_last_resort) || (leeway.failing_guests && !any_fails))
+      continue;
+    // The search is greedy, and may not find again the plan whose first steps have been taken.
+    Steps steps = RoomMaker(layout, job, bystanders, leeway).rest_of_earlier_plan();
+    if (steps.empty() && is_stuck) steps = RoomMaker(layout, job, bystanders, leeway).cheapest();
+    if (!steps.empty()) return steps;
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -194,9 +230,7 @@ bool fits_nowhere(const Layout& layout, Index job, const Moves& moves) {
 
 std::optional<std::vector<Index>> make_room(Layout& layout, Index job,
                                             std::span<const Guest> bystanders, bool is_stuck) {
-  // The search is greedy, and may not find again the plan whose first steps have been taken.
-  Steps steps = RoomMaker(layout, job, bystanders).rest_of_earlier_plan();
-  if (steps.empty() && is_stuck) steps = RoomMaker(layout, job, bystanders).cheapest();
+  Steps steps = find_steps(layout, job, bystanders, is_stuck);
   if (steps.empty()) return std::nullopt;
   // Much can change in a notice period, and the others would then have moved in vain.
   const auto may_go_now = [](const Step& step) { return !step.guest->under_notice; };

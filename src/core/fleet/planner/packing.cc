@@ -94,6 +94,11 @@ void Packing::place(const Layout::Guest& guest, Index host, bool frees_room) {
   count(placed_.emplace_back(Placed{host, &guest, frees_room, std::move(seats)}), 1);
 }
 
+void Packing::leave_out(Index host) {
+  Pool& pool = is_good(host) ? patched_ : unpatched_;
+  if (std::erase(pool.by_rack[layout_.hosts[host].rack], host) > 0) std::erase(pool.all, host);
+}
+
 void Packing::go_back_to(size_t mark) {
   for (; placed_.size() > mark; placed_.pop_back()) count(placed_.back(), -1);
 }
@@ -115,9 +120,7 @@ bool Packing::empty(Index source, Guests guests, Reach reach) {
     }
     place(*guest, host);
   }
-  if (std::erase(unpatched_.by_rack[layout_.hosts[source].rack], source) > 0) {
-    std::erase(unpatched_.all, source);
-  }
+  if (!is_good(source)) leave_out(source);
   return true;
 }
 

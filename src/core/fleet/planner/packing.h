@@ -32,6 +32,7 @@ class Packing {
   Index find(const Layout::Guest& guest, Reach reach, Index except = kNone) const;
   // With `frees_room`, others may then take the guest's old room.
   void place(const Layout::Guest& guest, Index host, bool frees_room = false);
+  void leave_out(Index host);  // of every later search
   size_t mark() const { return placed_.size(); }
   void go_back_to(size_t mark);
 

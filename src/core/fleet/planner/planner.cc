@@ -379,10 +379,8 @@ class Planner {
   // How much there is against a host's patch, or its rack. No gain in time makes up for that.
   int doubt_of(const Guest& guest, Index index) const {
     const Layout::Host& host = layout_.hosts[index];
-    const bool is_being_tried =
-        host.job == guest.job && host.stage != Layout::Host::Stage::kWaiting;
     return 4 * host.suspect + 2 * spread_.narrows(guest, index) +
-           (host.last_resort && !is_being_tried);
+           layout_.is_last_resort(guest.job, host);
   }
 
   // A guest waits for a link to the right kind of host rather than take a free link to a worse

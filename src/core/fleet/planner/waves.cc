@@ -47,6 +47,7 @@ class WavePlanner {
     }
     wave_.awaits_canary = wave_.stuck && is_room_kept_for_canary();
     wave_.stuck &= !wave_.awaits_canary;
+    wave_.lacks_room = wave_.lacks_room && !is_room_kept_for_canary();
     return std::move(wave_);
   }
 
@@ -190,16 +191,19 @@ class WavePlanner {
     const uint32_t per_rack = most_senders_in_a_rack();
     const bool any_waits = !candidates_.empty();
     std::vector<uint32_t> allowed = job.hosts_to_begin;
+    bool awaits_soak = false;
     const auto is_held_back = [&](Index host) {
       // It would only keep another host from its turn.
       if (std::ranges::any_of(guests_[host], &Layout::Guest::under_notice)) return true;
       const Index hardware = layout_.hosts[host].hardware;
       if (layout_.hosts[host].put_off) return true;
-      return !allowed.empty() && (hardware >= allowed.size() || allowed[hardware] == 0);
+      if (allowed.empty() || (hardware < allowed.size() && allowed[hardware] > 0)) return false;
+      return awaits_soak = true;
     };
     bool any_held_back = false;
 
-    for (int misfits = 0; misfits < kMaxMisfits || !under_way_;) {
+    int misfits = 0;
+    while (misfits < kMaxMisfits || !under_way_) {
       any_held_back |= std::erase_if(candidates_, is_held_back) > 0;
       if (!below(emptying_.size(), most_emptying())) break;
       const bool onto_unpatched = begun_ < first_wave() || !under_way_;
@@ -223,6 +227,7 @@ class WavePlanner {
       }
     }
     wave_.stuck = any_waits && !under_way_ && !any_held_back;
+    wave_.lacks_room = wave_.stuck || (misfits > 0 && !under_way_ && !awaits_soak);
   }
 
   void begin(Index host) {

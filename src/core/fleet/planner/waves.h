@@ -15,6 +15,7 @@ struct Wave {
   bool stuck = false;  // hosts wait, nothing is under way, and none of them can be emptied
   // Instead of `stuck`, if a canary has room that the guests may take only once it has passed.
   bool awaits_canary = false;
+  bool lacks_room = false;  // it is stuck, or would be but for the hosts that it has left for later
 };
 
 // Which hosts a rolling job empties next. A host's turn comes when its guests fit on patched hosts,

@@ -1,0 +1,50 @@
+#include "core/fleet/jobs/patience.h"
+
+namespace ferry::fleet {
+namespace {
+
+constexpr Duration kPatienceForRoom = 5s;  // in a steady cell
+constexpr Duration kPatienceForHosts = 60s;
+// One that has come back within that time gets no guest until it is steady.
+constexpr Duration kPatienceForSteadiness = 2 * kPatienceForHosts;
+
+bool awaits_a_host(const Model& model, Duration waited) {
+  if (!model.cell->resynced && waited < kPatienceForHosts - kPatienceForRoom) return true;
+  return std::ranges::any_of(model.hosts(), [&](const auto& entry) {
+    const Host& host = entry.second;
+    if (!host.status->reachable || host.is_on_fallback()) {
+      return waited < kPatienceForHosts - kPatienceForRoom;
+    }
+    return !host.status->steady && waited < kPatienceForSteadiness;
+  });
+}
+
+bool awaits_a_move(const Model& model, const Job::Stuck& stuck) {
+  return std::ranges::any_of(stuck.moves, [&](const std::string& id) {
+    const Migration* move = find(model.migrations(), id);
+    return move && move->status->in_flight() &&
+           model.now() - std::max(stuck.since, move->progress->advanced_at) < kPatienceForHosts;
+  });
+}
+
+}  // namespace
+
+bool has_waited_for_room(const Model& model, const Job& job, bool is_stuck) {
+  if (!is_stuck) {
+    job.stuck.reset();
+    return false;
+  }
+  if (!job.stuck) {
+    job.stuck = {.since = model.now(), .steady_since = model.now()};
+    // Later moves don't count, or a busy cell would never give a verdict.
+    for (const Migration* move : model.totals->in_flight) {
+      if (move->source->status->takes_guests) job.stuck->moves.emplace_back(move->id);
+    }
+  }
+  if (awaits_a_host(model, model.now() - job.stuck->since) || awaits_a_move(model, *job.stuck)) {
+    job.stuck->steady_since = model.now();
+  }
+  return model.now() - job.stuck->steady_since >= kPatienceForRoom;
+}
+
+}  // namespace ferry::fleet

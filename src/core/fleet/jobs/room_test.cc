@@ -1,0 +1,154 @@
+// How jobs make room, wait for it and give up on it, on a whole Cell.
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include "core/fleet/testing/rig.h"
+
+namespace ferry::fleet::testing::room {
+namespace {
+
+using ::testing::HasSubstr;
+
+void set_policy(Rig& rig, const std::string& text) {
+  api::Rules rules;
+  ASSERT_TRUE(
+      google::protobuf::TextFormat::ParseFromString("name: 'p' " + text, rules.add_policies()));
+  rig.cell->set_rules(rules);
+}
+
+// The large guest of the rack's first host fits once a small one has stepped aside.
+void scatter(Rig& rig, const std::string& rack = "r0") {
+  const std::string here = "host_selector: 'rack=" + rack + "'";
+  rig.create(rack + "-large", rack + "h0", 1536, here);
+  rig.create(rack + "-small1", rack + "h1", 704, here + " labels: 'in=" + rack + "'");
+  rig.create(rack + "-small2", rack + "h2", 768, here + " labels: 'in=" + rack + "'");
+}
+
+TEST(StepsAside, AGuestStepsAsideToALastResortOnlyIfNothingElseWorks) {
+  Rig rig(1, 4, 2048);
+  rig.hosts["r0h3"].self.set_memory_pages(1024 * kMiB / kPageBytes);
+  scatter(rig);
+  rig.create("victim", "r0h3", 64);
+  rig.hosts.kill_guest(rig.hosts["r0h3"], "victim");
+  rig.run(2s);
+  rig.submit("hosts: 'r0h0'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_TRUE(rig.hosts["r0h3"].images.empty());
+}
+
+TEST(StepsAside, GuestsThatWaitForAnIdleRollStepAsideAfterTheirNotice) {
+  for (const std::string more : {"urgent: true", ""}) {
+    Rig rig(1, 3, 2048);
+    scatter(rig);
+    set_policy(rig, "notice_s: 20");
+    rig.submit("kind: rolling hosts: 'r0h1' hosts: 'r0h2' not_before: 4e9", "roll");
+    EXPECT_TRUE(rig.submit("hosts: 'r0h0' dry_run: true " + more).plan().fits());
+    rig.submit("hosts: 'r0h0' " + more);
+    EXPECT_EQ(rig.finish().state(), api::Job::completed) << more;
+  }
+}
+
+TEST(StepsAside, APlanThatWaitsForANoticeHoldsUpNoOtherJob) {
+  Rig rig(2, 3, 2048);
+  scatter(rig, "r0");
+  scatter(rig, "r1");
+  set_policy(rig, "selector: 'in=r0' notice_s: 3600");
+  rig.submit("hosts: 'r0h0'", "earlier");
+  rig.submit("hosts: 'r1h0'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(rig.job("earlier").state(), api::Job::running);
+}
+
+TEST(StepsAside, AnotherGuestStepsAsideForOneThatIsVetoed) {
+  Rig rig(1, 3, 2048, {.before_move_command = true});
+  scatter(rig);
+  rig.after_step = [&] {
+    for (const api::Migration& move : rig.cell->migrations({.active = true})) {
+      rig.cell->handle_approval(MigrationId(move.id()), move.vm() == "r0-small1" ? "no" : "",
+                                rig.now);
+    }
+  };
+  rig.submit("hosts: 'r0h0'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST(StepsAside, ARollDoesSoWhileAnotherOfItsHostsIsUnderNotice) {
+  Rig rig(2, 3, 2048);
+  scatter(rig);
+  rig.create("gold", "r1h0", 64);
+  set_policy(rig, "selector: 'name=gold' notice_s: 3600");
+  rig.submit("kind: rolling hosts: 'r0h0' hosts: 'r1h0' patch_level: 'new'");
+  EXPECT_TRUE(rig.run_until([&] { return rig.host("r0h0").patched(); }, 60s));
+}
+
+TEST(KeepingRoom, NoneIsKeptWhereASpreadForbidsItsGuestToGo) {
+  Rig rig(2, 2, 2048);
+  rig.create("db0", "r0h0", 1536, "anti_affinity: 'db'");
+  rig.create("db1", "r1h0", 1792, "anti_affinity: 'db'");
+  rig.create("web", "r0h0", 512);
+  rig.create("a", "r0h1", 1792);
+  rig.create("b", "r1h1", 256);
+  set_policy(rig, "keep_spread: true");
+  rig.submit("hosts: 'r0h0'");
+  EXPECT_THAT(rig.finish().reason(), HasSubstr("1 of its guests fit nowhere"));
+  EXPECT_EQ(rig.vm("web").host(), "r1h1");
+}
+
+TEST(Patience, AJobWaitsForRoomThatIsOnlyAway) {
+  for (const std::string form : {"silent", "fallback", "moving"}) {
+    for (const Duration away : {20s, 58s}) {
+      Rig rig(1, 3, 2048);
+      rig.create("web", "r0h0", 1536);
+      rig.create("other", "r0h1", 1536);
+      ModelHosts::Host& spare = rig.hosts["r0h2"];
+      spare.cut = form == "silent";
+      spare.self.set_over_fallback(form == "fallback");
+      spare.slowdown = 100;
+      if (form == "moving") rig.submit("kind: migrate vm: 'other' destination: 'r0h2'", "move");
+      rig.run(4s);
+      rig.submit("kind: rolling hosts: 'r0h0' patch_level: 'new'");
+      rig.run(away);
+      spare.cut = false;
+      spare.self.set_over_fallback(false);
+      spare.slowdown = 1;
+      EXPECT_EQ(rig.finish().state(), api::Job::completed) << form << ": " << rig.job().reason();
+    }
+  }
+}
+
+TEST(CrowdedHosts, OneGuestsPolicyAnswersForAll) {
+  for (const std::string wanted : {"skip_host", "wait", "command"}) {
+    Rig rig(1, 2, 2048, {.unmovable_command = true});
+    rig.create("one", "r0h0", 700);
+    rig.create("two", "r0h0", 800);
+    rig.create("filler", "r0h1", 1024);
+    set_policy(rig, "if_unmovable: " + wanted);
+    const api::Plan plan = rig.submit("kind: rolling hosts: 'r0h0' dry_run: true").plan();
+    EXPECT_EQ(plan.unplaced_size(), 2);
+    EXPECT_TRUE(std::ranges::none_of(plan.unplaced(), &api::Waiting::fits_nowhere));
+    rig.submit("kind: rolling hosts: 'r0h0'");
+    rig.run(60s);
+    EXPECT_EQ(rig.job().state(), wanted == "skip_host" ? api::Job::completed : api::Job::running);
+    EXPECT_EQ(rig.unmovable_guests.size(), wanted == "command" ? 1U : 0U);
+  }
+}
+
+TEST(DryRuns, OneListsAGuestThatHangsOrWhoseNoticeOutlastsTheWindow) {
+  Rig rig(1, 2, 2048);
+  rig.create("vm", "r0h0", 512);
+  const auto objection = [&](const std::string& more) {
+    const api::Plan plan = rig.submit("hosts: 'r0h0' dry_run: true " + more).plan();
+    return plan.fits() ? "" : plan.unplaced(0).reason();
+  };
+  const std::string window = "not_after: " + std::to_string(rig.events.back().time() + 100);
+  EXPECT_EQ(objection(window), "");
+  set_policy(rig, "notice_s: 200");
+  EXPECT_THAT(objection(window), HasSubstr("notice"));
+  rig.hosts["r0h0"].images.at("vm").guest.mutable_condition()->set_trouble(
+      wire::GuestCondition::UNRESPONSIVE);
+  rig.run(2s);
+  EXPECT_THAT(objection(""), HasSubstr("unresponsive"));
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing::room
