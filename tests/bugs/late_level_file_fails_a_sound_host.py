@@ -1,15 +1,14 @@
 """A roll halts for a sound host, if the host's level file is written 2 s after its agent has started.
 
-The patch command reboots the host, waits until the file has the level, and exits with 0.
+The patch command reboots the host, waits until the file has the level, and says that no reboot is pending.
 With `control` the file is written before the agent starts.
 """
 
 import time
 
-import roll_scenes
 from fleet import main
 from promise_scenes import CONTROL
-from roll_scenes import PATCH, RolledFleet
+from roll_scenes import RolledFleet
 
 
 class LateFleet(RolledFleet):
@@ -24,7 +23,6 @@ class LateFleet(RolledFleet):
 
 
 def check():
-    roll_scenes.PATCH = PATCH.replace('echo "ferry: no reboot is pending"', "")
     fleet = LateFleet(racks=1, hosts_per_rack=2)
     fleet.start()
     fleet.boot("web", "r0h1")

@@ -39,7 +39,7 @@ bool may_gain_guests(const Model& model, const Job& job) {
 }
 
 bool is_of_its_kind(const Host& other, const Host& host) {
-  return &other != &host && hardware_of(other) == hardware_of(host);
+  return hardware_of(other) == hardware_of(host);
 }
 
 void end_empty_soak(Model& model, const Job& job, const Host& host) {
@@ -53,8 +53,9 @@ void end_empty_soak(Model& model, const Job& job, const Host& host) {
   }
 }
 
-bool could_try_another(const Model& model, const Job& job, const Host& host, const Layout& layout,
-                       Index index) {
+// The host itself counts too, since a cordon may be lifted.
+bool could_try_its_kind(const Model& model, const Job& job, const Host& host, const Layout& layout,
+                        Index index) {
   return std::ranges::any_of(job.status->hosts, [&](const Host* other) {
     const bool is_to_come = other->attempt().stage <= Attempt::kChecking || other->is_soaking();
     return is_to_come && is_of_its_kind(*other, host) && !is_written_off(model, job, *other) &&
@@ -147,7 +148,7 @@ void load_trial_hosts(Model& model, const Job& job, Layout& layout, Index index,
     }
     host.watch.suits_no_guest = true;
     if (!host.watch.soak.counted_at || soak_left(model, job, host) > 0s) continue;
-    if (could_try_another(model, job, host, layout, index)) {
+    if (could_try_its_kind(model, job, host, layout, index)) {
       transition(model, host, Turn::kGaveWay);
     } else if (trial.guests >= job.status->waiting_guests) {  // or another job has one of them
       end_empty_soak(model, job, host);

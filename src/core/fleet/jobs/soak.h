@@ -2,7 +2,7 @@
 // the soak time, and its stage then records what that showed:
 //
 // - It is proven if running guests were on it for that long.
-// - If none can go there, but another host of its kind could be tried, it gives way to that one.
+// - If none can go there, but its kind may yet be tried with one, it gives way to the next host.
 // - If none can go to any such host, it has soaked empty, which counts for its own cell alone.
 //
 // A new leader counts the time from nothing, so an election only makes a soak longer.

@@ -35,7 +35,7 @@ wire::GuestCondition& condition(Rig& rig, const std::string& host, const std::st
   return *rig.hosts[host].images.at(vm).guest.mutable_condition();
 }
 
-TEST(Soaks, ARollWhoseHostsMayGetNoGuestWidensOnlyByEmptySoaks) {
+TEST(Soaks, ARollWhoseHostsMayGetNoGuestGoesOnOnlyByEmptySoaks) {
   for (const bool is_cordoned : {false, true}) {
     Rig rig(2, 7, 2048);
     for (const auto& [name, host] : rig.hosts.hosts) {
@@ -45,14 +45,14 @@ TEST(Soaks, ARollWhoseHostsMayGetNoGuestWidensOnlyByEmptySoaks) {
     }
     const Time start = rig.now;
     rig.submit(roll("r0") + (is_cordoned ? "" : "destination_selector: 'rack=r1'"));
-    for (const size_t flashed : {1, 3}) {
+    for (const size_t flashed : {1, is_cordoned ? 2 : 3}) {
       ASSERT_TRUE(rig.run_until([&] { return count_flashed(rig) >= flashed; }));
       rig.run(25s);
       EXPECT_EQ(count_flashed(rig), flashed);
     }
     EXPECT_EQ(rig.finish().state(), api::Job::completed);
     EXPECT_THAT(rig.job().reason(), HasSubstr("proves only that the patch boots"));
-    EXPECT_LT(rig.now - start, 5 * 30s);
+    EXPECT_LT(rig.now - start, (is_cordoned ? 9 : 5) * 30s);
   }
 }
 

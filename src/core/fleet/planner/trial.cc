@@ -103,7 +103,7 @@ bool could_be_tried(const Layout& layout, Index job, Index host, uint64_t memory
            (!layout.hosts[host].steady ||
             (guest.pages <= memory_pages && may_run_on(layout, guest, host)));
   };
-  return !layout.hosts[host].kept_closed && std::ranges::any_of(layout.guests, may_come);
+  return std::ranges::any_of(layout.guests, may_come);
 }
 
 }  // namespace ferry::fleet

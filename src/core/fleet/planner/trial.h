@@ -28,7 +28,7 @@ struct TrialPlan {
 // hosts have on average. Those guests then go nowhere else, even if the canary refuses them.
 TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries);
 
-// Whether the host, with that much memory, could get a running guest once it is patched.
+// Whether the host, with that much memory, could get a running guest once it is patched and open.
 bool could_be_tried(const Layout& layout, Index job, Index host, uint64_t memory_pages);
 
 }  // namespace ferry::fleet
