@@ -1,9 +1,11 @@
 #include "core/fleet/planner/waves.h"
 
+#include <map>
 #include <tuple>
 
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/packing.h"
+#include "core/fleet/planner/trial.h"
 
 namespace ferry::fleet {
 namespace {
@@ -173,16 +175,25 @@ class WavePlanner {
     wave_.scouts.emplace_back(&guest - layout_.guests.data(), destination);
   }
 
-  // The host with the least rank is emptied next. A canary should be open to guests.
+  bool would_be_empty_canary(Index index) const {
+    const Layout::Host& host = layout_.hosts[index];
+    if (!host.would_be_canary) return false;
+    const auto [known, is_new] = stays_empty_.try_emplace(index);
+    if (is_new) known->second = !could_be_tried(layout_, job_, index, UINT64_MAX);
+    return known->second;
+  }
+
+  // The host with the least rank is emptied next. A canary should be able to get guests.
   // Otherwise, first come empty hosts; then those that need a head start; then those whose guests
   // can stay in their rack; then those of idle racks; then lightly loaded ones, which add most to
   // the patched room.
   auto rank(Index host) const {
     const Index rack = layout_.hosts[host].rack;
     const bool closed_canary = layout_.hosts[host].would_be_canary && !layout_.hosts[host].open;
-    return std::tuple(closed_canary, load_[host] > 0, -head_start(host),
-                      load_[host] > packing_.patched_room(rack), rack_sending_[rack],
-                      begun_ < first_wave() ? rack_begun_[rack] : 0, load_[host]);
+    return std::tuple(closed_canary, would_be_empty_canary(host), load_[host] > 0,
+                      -head_start(host), load_[host] > packing_.patched_room(rack),
+                      rack_sending_[rack], begun_ < first_wave() ? rack_begun_[rack] : 0,
+                      load_[host]);
   }
 
   // Only a host that nothing else can get under way is emptied as far as `utmost`.
@@ -251,6 +262,7 @@ class WavePlanner {
   std::vector<uint32_t> rack_begun_;
   std::vector<Index> candidates_;
   std::vector<Index> emptying_;
+  mutable std::map<Index, bool> stays_empty_;
   uint32_t hosts_ = 0;
   uint32_t racks_ = 0;
   uint32_t begun_ = 0;
