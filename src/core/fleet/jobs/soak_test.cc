@@ -173,7 +173,12 @@ TEST(Soaks, ACanaryThatGaveWayPassesIfNoOtherHostCanBeEmptiedWithoutIt) {
   for (const char* host : {"r0h1", "r0h2"}) rig.create(host, host, 1536);
   rig.create("test", "r0h1", 128, "host_selector: 'name!=r0h0'");
   keep_off_canaries(rig, "name!=test");
+  for (const std::string host : {"r0h1", "r0h2"})
+    rig.command("cordon_host { host: '" + host + "' }");
+  rig.run(1s);
   rig.submit(roll());
+  ASSERT_TRUE(rig.run_until([&] { return !rig.hosts["r0h0"].powered; }));
+  for (const std::string host : {"r0h1", "r0h2"}) rig.command("uncordon_host: '" + host + "'");
   rig.run(30s);
   EXPECT_EQ(rig.host("r0h0").vms(), 0U);
   EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
@@ -210,6 +215,53 @@ TEST(Soaks, ANewPolicyStopsAPrecopyToTheCanary) {
   rig.run(25s);
   EXPECT_EQ(rig.vm("vm").host(), "r0h1");
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST(Evidence, ASwitchThatIsDownForAboutTheSilenceLimitIsNotTakenForFirmware) {
+  Rig rig(1, 4, 2048);
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 3 soak_s: 600");
+  ASSERT_TRUE(rig.run_until([&] { return rig.job().hosts().done() == 3; }));
+  for (Duration outage = 2400ms; outage < 3800ms; outage += 200ms) {
+    for (auto& [name, host] : rig.hosts.hosts) host.cut = true;
+    rig.run(outage);
+    rig.hosts["r0h3"].cut = false;
+    rig.run(500ms);
+    for (auto& [name, host] : rig.hosts.hosts) host.cut = false;
+    rig.run(8s);
+  }
+  EXPECT_FALSE(rig.job().halted()) << rig.job().reason();
+}
+
+TEST(Evidence, ANewLeaderKnowsHowFastAHostWasBeforeItsPatch) {
+  Rig rig(1, 2, 8192);
+  rig.hosts.pages_per_step = 2048;
+  rig.create("a", "r0h0", 1024);
+  rig.create("b", "r0h1", 2048);
+  rig.submit(roll());
+  rig.await("a", wire::GuestReport::SPLIT);
+  rig.command("pause_job: 'job'");
+  rig.run(15s);
+  rig.elect();
+  rig.run(5s);
+  rig.hosts["r0h0"].slowdown = 50;
+  rig.command("resume_job: 'job'");
+  rig.run(40s);
+  EXPECT_THAT(rig.job().held(), HasSubstr("much slower"));
+}
+
+TEST(Evidence, ANewLeaderKnowsWhenAPatchBegan) {
+  Rig rig(1, 2, 2048);
+  rig.reboots_safe_hosts = false;
+  rig.submit(roll());
+  rig.run(5s);
+  ModelHosts::Host& host = rig.hosts["r0h0"];
+  const Patch patch{HostId("r0h0"), Incarnation(host.self.incarnation()), JobId("job")};
+  ASSERT_TRUE(rig.cell->confirm_patch(patch, rig.now));
+  rig.run(100s);
+  rig.elect();
+  rig.reboots_safe_hosts = true;
+  ASSERT_TRUE(await_soak(rig));
+  EXPECT_GE(rig.job().longest_patch_s(), 100);
 }
 
 }  // namespace
