@@ -4,6 +4,8 @@ Production guests have never_canary. The one test guest needs a label that the e
 No other host can be emptied without its room. With `control` there is no test guest, and the canary soaks alone.
 """
 
+import time
+
 from fleet import main, until
 from promise_scenes import CONTROL
 from roll_scenes import RolledFleet
@@ -19,8 +21,9 @@ def check():
     fleet.boot("db2", "r0h2", 96)
     if not CONTROL:
         fleet.boot("trial", "r0h1", 8, more={"labels": ["tier=test"], "host_selector": "disk=ssd"})
+    roll = fleet.roll(soak_s=2, not_before=time.time() + 3600)
     assert fleet.ferry("host cordon r0h1 r0h2").returncode == 0  # so that r0h0 is the canary
-    roll = fleet.roll(soak_s=2)
+    fleet.post(roll + "/change", not_before=1)
     assert until(lambda: fleet.flashes, "the first patch", 60)[0]["host"] == "r0h0"
     assert fleet.ferry("host uncordon r0h1 r0h2").returncode == 0
     if fleet.outcome(roll, 90)["state"] != "completed":
