@@ -21,6 +21,33 @@ std::vector<std::string> top_nodes(Qmp& qemu) {
   return nodes;
 }
 
+Result<std::vector<std::string>> writable_nodes(Qmp& qemu) {
+  const Result<Json> listed = qemu.call("query-block");
+  if (!listed) return fail(listed.error());
+  std::vector<std::string> nodes;
+  for (const Json& drive : items_at(*listed, "")) {
+    if (!flag_at(drive, "/inserted/ro")) nodes.push_back(text_at(drive, "/inserted/node-name"));
+  }
+  std::erase(nodes, "");
+  return nodes;
+}
+
+// QEMU has no command that only flushes. It flushes every node that it is to reopen before it reads
+// their options, and these contradict each other, so its complaint of them is the proof.
+Result<> flush(Qmp& qemu, const std::vector<std::string>& nodes) {
+  if (nodes.empty()) return {};
+  boost::json::array options;
+  for (const std::string& node : nodes) {
+    options.push_back(boost::json::object{{"driver", "null-co"},
+                                          {"node-name", node},
+                                          {"discard", "ignore"},
+                                          {"detect-zeroes", "unmap"}});
+  }
+  const Result<> reopened = qemu.order("blockdev-reopen", {{"options", std::move(options)}});
+  if (reopened || reopened.error().find("detect-zeroes") != std::string::npos) return {};
+  return fail("QEMU can't flush a disk: " + reopened.error());
+}
+
 std::vector<int64_t> sizes(Qmp& qemu) {
   std::vector<int64_t> all;
   const Json listed = qemu.call("query-block").value_or(nullptr);

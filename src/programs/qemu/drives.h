@@ -9,6 +9,11 @@ namespace ferry::qemu::drives {
 bool has_block_job(Qmp& qemu);
 // The node that each drive writes to. A snapshot or a hot-plug changes these.
 std::vector<std::string> top_nodes(Qmp& qemu);
+// Those of them that the VM may write.
+Result<std::vector<std::string>> writable_nodes(Qmp& qemu);
+// Fails unless the storage has taken all that was written to these nodes. QEMU's own migration
+// looks at the result of its flush, but `stop` and `xen-save-devices-state` do not.
+Result<> flush(Qmp& qemu, const std::vector<std::string>& nodes);
 // The XML has no sizes, and a destination's SCSI disk keeps the one that it had at QEMU's start.
 std::vector<int64_t> sizes(Qmp& qemu);
 // It differs whenever a drive has other files.

@@ -190,11 +190,16 @@ Result<Fd> EnrolledVm::save(const Description& description) {
   if (!handle) return fail(handle.error());
   const Result<Fd> file = qemu_.prepare_to_save();
   if (!file) return fail(file.error());
+  const Result<std::vector<std::string>> disks = drives::writable_nodes(monitor_);
+  if (!disks) return fail(disks.error());
   if (const Result<> noted = enter(Stage::kStopped); !noted) return fail(noted.error());
   record_.on_stop(unix_time());
   clock_.on_stop(now());
   if (const Result<> stopped = monitor_.order("stop"); !stopped) return fail(stopped.error());
   if (const Result<> paused = check_paused(); !paused) return fail(paused.error());
+  if (const Result<> flushed = drives::flush(monitor_, *disks); !flushed) {
+    return fail(flushed.error());
+  }
   const Result<std::string> devices = qemu_.save_devices(*file);
   if (!devices) return fail(devices.error());
   if (const Result<> held = qemu_.hold(); !held) return fail(held.error());
