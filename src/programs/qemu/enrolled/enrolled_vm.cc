@@ -11,6 +11,7 @@
 #include "programs/qemu/drives.h"
 #include "programs/qemu/ending.h"
 #include "programs/qemu/enrolled/admission.h"
+#include "programs/qemu/enrolled/disk_covers.h"
 #include "programs/qemu/trailer.h"
 #include "wire/census.h"
 
@@ -192,6 +193,11 @@ Result<Fd> EnrolledVm::save(const Description& description) {
   if (!file) return fail(file.error());
   const Result<std::vector<std::string>> disks = drives::writable_nodes(monitor_);
   if (!disks) return fail(disks.error());
+  notes_.covers = disks->size();
+  if (const Result<> noted = notes_.write(); !noted) return fail(noted.error());
+  if (const Result<> covered = cover_disks(monitor_, *disks); !covered) {
+    return fail(covered.error());
+  }
   if (const Result<> noted = enter(Stage::kStopped); !noted) return fail(noted.error());
   record_.on_stop(unix_time());
   clock_.on_stop(now());
@@ -260,14 +266,17 @@ Result<> EnrolledVm::give_back() {
   if (!memory::set_run_mark(guest::kImageFd)) return fail_with_errno("can't mark the image");
   saved_state_ = Fd();
   qemu_.thaw();
-  if (Result<> released = qemu_.release(domain_.finder()); !released) return released;
+  if (Result<> released = qemu_.release(domain_.finder(), long_job_); !released) return released;
   const Result<int> shown = libvirts_state();
   if (!shown) return fail(shown.error());
   // Otherwise somebody else has had the last word, such as `virsh suspend`.
   if (*shown == VIR_DOMAIN_PMSUSPENDED) {
     if (Result<> woken = wake(); !woken) return woken;
   }
+  if (Result<> uncovered = uncover_disks(monitor_, notes_.covers); !uncovered) return uncovered;
+  notes_.covers = 0;
   if (Result<> noted = enter(Stage::kFree); !noted) return noted;
+  long_job_.reset();
   keep_domain();
   std::ignore = look();
   return {};
@@ -333,7 +342,8 @@ Result<Duration> EnrolledVm::tend() {
     if (life_.is_disturbed()) memory::set_run_mark(guest::kImageFd);
   } else if (notes_.stage == Stage::kFree && life_.is_look_due()) {
     // libvirt may have passed on an ended process's last command only now.
-    if (qemu_.ram().is_held()) std::ignore = qemu_.release(domain_.finder());
+    if (qemu_.ram().is_held()) std::ignore = qemu_.release(domain_.finder(), long_job_);
+    long_job_.reset();
     publish(look());
   }
   const bool may_stay = is_stopped && !memory::ControlBlock::may_have_left(guest::kControlBlockFd);
@@ -344,6 +354,7 @@ Result<Duration> EnrolledVm::tend() {
 std::string EnrolledVm::explain_end() {
   record_.on_stop(unix_time());
   saved_state_ = Fd();
+  long_job_.reset();
   if (notes_.stage == Stage::kStopped && !withdraw_from_move()) return "QEMU ended";
   const Result<std::string> ending = life_.judge_end(domain_.finder());
   // This comes first, since the agent ends this process once it has heard.

@@ -73,7 +73,8 @@ class EnrolledVm final : public Driver {
   OpenedFiles opened_;
   std::string drives_;  // their summary when opened_ was made
   std::optional<Offer> offer_;
-  Fd saved_state_;  // the last Stop's answer, until the VM runs again
+  Fd saved_state_;            // the last Stop's answer, until the VM runs again
+  libvirt::Handle long_job_;  // in place of a lock that was lost, until QEMU has its disks back
   std::atomic<Time> unanswered_since_ = Time::max();
 
   mutable Mutex mutex_;

@@ -162,19 +162,24 @@ Result<> ForeignQemu::hold() {
 }
 
 // libvirtd 9.0 crashes if it hears of a dump's end while it has no long job for the domain. The
-// handover's lock is one, but a libvirtd that has restarted has lost that.
-Result<> ForeignQemu::release(const std::function<Result<libvirt::Handle>()>& find_domain) {
+// handover's lock is one, but a libvirtd that has restarted has lost that. The job must be
+// ours: only the hold has kept a save or a dump from a QEMU that lacks its disks.
+Result<> ForeignQemu::release(const std::function<Result<libvirt::Handle>()>& find_domain,
+                              libvirt::Handle& long_job) {
   const Result<Json> dump = monitor_.call("query-dump");
   if (!dump) return fail(dump.error());
-  Result<libvirt::Handle> domain = libvirt::Handle();
   const bool is_under_way = text_at(*dump, "/status") == "active";
   if (is_under_way) {
-    domain = find_domain();
+    Result<libvirt::Handle> domain = find_domain();
     if (!domain) return fail(domain.error());
     virDomainJobInfo job{};
-    Result<> has_job = libvirt::check(::virDomainGetJobInfo(domain->get(), &job));
-    if (has_job && job.type == VIR_DOMAIN_JOB_NONE) has_job = libvirt::begin_migration(*domain);
-    if (!has_job) return has_job;
+    if (::virDomainGetJobInfo(domain->get(), &job) != 0) return libvirt::check(-1);
+    if (job.type == VIR_DOMAIN_JOB_NONE) {
+      if (Result<> begun = libvirt::begin_migration(*domain); !begun) return begun;
+      long_job = std::move(*domain);
+    } else if (libvirt::job_operation(*domain) != VIR_DOMAIN_JOB_OPERATION_MIGRATION_OUT) {
+      return fail("libvirt is busy with the domain");
+    }
   }
   // QEMU sends its event before it closes the pipe.
   pollfd pipe{ram_.hold_pipe(), POLLIN};

@@ -30,7 +30,9 @@ class ForeignQemu {
 
   // Promise 1: QEMU refuses `cont` from hold() until release(). See ForeignRam::is_held().
   Result<> hold();
-  Result<> release(const std::function<Result<libvirt::Handle>()>& find_domain);
+  // If the handover's lock is lost, this takes another, which lasts as long as `long_job`.
+  Result<> release(const std::function<Result<libvirt::Handle>()>& find_domain,
+                   libvirt::Handle& long_job);
 
   // A frozen QEMU keeps libvirt's other commands waiting, and a libvirtd that has restarted.
   Result<> freeze() const;

@@ -24,6 +24,7 @@ struct Notes {
   Time powers_off_by;           // if it heeds its power button
   uint64_t enrolled_at_ns = 0;  // Unix time
   bool owners_stay = false;
+  uint64_t covers = 0;  // the most that its disks may have: see disk_covers.h
 
   // Nothing until the domain has been enrolled.
   static std::optional<Notes> read();
