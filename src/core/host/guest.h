@@ -75,6 +75,10 @@ class Guest {
   wire::Pins pins() const;
   void share_cpus();
 
+  // Set while a deletion waits for its hypervisor to close its disks.
+  const std::optional<Time>& delete_by() const { return delete_by_; }
+  void set_delete_by(std::optional<Time> time) { delete_by_ = time; }
+
   // Moves to the next stage. The move must follow an arrow in the diagram above.
   void enter(Stage next);
 
@@ -131,6 +135,9 @@ class Guest {
   // Starts a check of the guest's memory. `on_verified` is called later with the result.
   virtual Result<> verify(OnVerified on_verified) = 0;
   virtual void kill() = 0;
+  // Asks its hypervisor to close its disks and end. False if there is none that could.
+  virtual bool ask_to_end() { return false; }
+  virtual bool has_hypervisor() const { return false; }
   // Removes the guest's files, so that no later agent adopts it, and begins to free its memory.
   virtual void erase() = 0;
   // Tells the inbound migration that the guest has attached, and can now be sent requests.
@@ -160,6 +167,7 @@ class Guest {
   std::string workload_;
   Seating seating_;
   std::optional<std::string> cause_of_exit_;
+  std::optional<Time> delete_by_;
   wire::Outcome tombstone_;
   std::optional<wire::GuestCondition> last_condition_;
   MigrationPtr inbound_;

@@ -38,6 +38,9 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   Result<> launch() override;
   Result<> verify(OnVerified on_verified) override;
   void kill() override;
+  bool ask_to_end() override;
+  bool has_hypervisor() const override { return hypervisor() != 0; }
+  pid_t hypervisor() const;  // zero for a model, and once QEMU has ended
   bool save_tombstone(const wire::Outcome& tombstone) override;
   void erase_tombstone() override;
   void save_sharing() override;

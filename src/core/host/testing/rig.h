@@ -46,6 +46,11 @@ struct FakeGuest final : Guest {
     return {};
   }
   void kill() override { actions.push_back("kill"); }
+  bool ask_to_end() override {
+    if (has_qemu) actions.push_back("ask to end");
+    return has_qemu;
+  }
+  bool has_hypervisor() const override { return has_qemu; }
   bool save_tombstone(const wire::Outcome& outcome) override {
     if (disk_is_full) return false;
     saved_tombstone = outcome;
@@ -70,6 +75,7 @@ struct FakeGuest final : Guest {
   bool disk_is_full = false;
   bool has_image = false;  // once its process has ended
   bool has_copies = true;
+  bool has_qemu = false;
   OnVerified on_verified;
   std::function<void()> on_launch = [] {};
   std::function<bool()> lacks_memory = [] { return false; };
