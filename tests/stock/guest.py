@@ -26,7 +26,7 @@ class Guest:
         words = f"address={self.address} loads=disk,churn"
         return f"""<domain type='kvm'>
   <name>{self.name}</name> <memory unit='MiB'>{MIB}</memory> <vcpu>{vcpus}</vcpu>
-  <cpu mode='host-model'>{cpu}</cpu> {shape}
+  <cpu mode='host-model'><feature policy='disable' name='svm'/>{cpu}</cpu> {shape}
   <os>
     <type arch='x86_64' machine='q35'>hvm</type> <kernel>{STORAGE}/vmlinuz</kernel> <initrd>{STORAGE}/initrd</initrd>
     <cmdline>console=ttyS0 loglevel=5 mitigations=off {words}</cmdline>

@@ -6,6 +6,7 @@
 #include "programs/qemu/state_collector.h"
 #include "programs/qemu/trailer.h"
 #include "programs/qemu/vm.h"
+#include "wire/nesting.h"
 
 namespace ferry::qemu {
 
@@ -85,7 +86,7 @@ Result<> Vm::track(const wire::GuestCommand::Track& command) {
     const auto drain = [&] {
       return qmp_.order("transaction", {{"actions", boost::json::array()}});
     };
-    done = domain_.check_tracking();
+    done = status().may_run_vms() ? fail(wire::kMayRunVms) : domain_.check_tracking();
     if (done) done = ram_->track_writes(command, drain);
   } else {
     ram_->stop_tracking();

@@ -121,6 +121,24 @@ TEST_F(RealVms, AMoveThatNamesNoModeIsPurePostcopyWhereWritesCannotBeTracked) {
   }
 }
 
+TEST_F(RealVms, UnderKvmOnlyOneThatIsKnownToRunNoVmsMovesInHybridMode) {
+  for (const char* host : {"r0h0", "r0h1"}) offer(host).add_offers("the domain type 'kvm'");
+  rig.run(1s);
+  for (const char* name : {"plain", "nests", "silent"}) {
+    rig.create(name, "r0h0", 512, R"(machine {needs: "the domain type 'kvm'"})");
+  }
+  rig.hosts["r0h0"].images.at("plain").guest.mutable_condition()->set_may_run_vms(false);
+  rig.hosts["r0h0"].images.at("nests").guest.mutable_condition()->set_may_run_vms(true);
+  rig.run(1s);
+  rig.submit(R"(kind: evacuate hosts: "r0h0")");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  ASSERT_EQ(rig.cell->migrations().size(), 3);
+  for (const api::Migration& move : rig.cell->migrations()) {
+    EXPECT_EQ(move.mode(), move.vm() == "plain" ? api::hybrid : api::postcopy);
+    EXPECT_THAT(move.why_not_hybrid(), HasSubstr(move.vm() == "plain" ? "" : "vmx or svm"));
+  }
+}
+
 TEST_F(RealVms, AnEnrolmentIsOnlyPresumedLostUntilItsDomainHasCome) {
   ModelHosts::Host& host = rig.hosts["r0h0"];
   for (const char* name : {"waits", "came"}) {

@@ -4,6 +4,7 @@
 
 #include "wire/census.h"
 #include "wire/machine.h"
+#include "wire/nesting.h"
 
 namespace ferry::fleet {
 namespace {
@@ -53,8 +54,14 @@ std::string HostKinds::explain(const Objections& known) const {
 std::string why_not_hybrid(const wire::Report& host, const wire::VmSpec& spec) {
   if (!spec.has_machine()) return "";
   for (const wire::GuestReport& guest : host.guests()) {
-    if (guest.condition().foreign_ram() && guest.spec().vm() == spec.vm())
-      return wire::kOnlyPostcopy;
+    if (guest.spec().vm() != spec.vm()) continue;
+    const wire::GuestCondition& condition = guest.condition();
+    if (condition.foreign_ram()) return wire::kOnlyPostcopy;
+    if (condition.may_run_vms()) return wire::kMayRunVms;
+    if (!condition.has_may_run_vms() && host.hypervisor().no_hybrid().empty() &&
+        std::ranges::count(spec.machine().needs(), wire::feature(wire::kDomainType, "kvm")) > 0) {
+      return wire::kMayRunVmsUnseen;
+    }
   }
   return host.hypervisor().no_hybrid();
 }
