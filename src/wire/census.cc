@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "wire/regions.h"
+#include "wire/texts.h"
 #include "wire/vm.h"
 
 namespace ferry::wire {
@@ -20,6 +21,11 @@ std::string running_domain_workload(bool owners_stay) {
 
 bool is_running_domain_workload(std::string_view workload) {
   return workload == running_domain_workload(false) || workload == running_domain_workload(true);
+}
+
+std::string name_in_census(std::string_view name) {
+  constexpr size_t kLongestName = 100;
+  return plain_text(name.substr(0, kLongestName));
 }
 
 bool is_clear(const Census& census) { return census.domains().empty() && census.doubt().empty(); }

@@ -26,6 +26,9 @@ constexpr const char* kOnlyPostcopy =
 std::string running_domain_workload(bool owners_stay);
 bool is_running_domain_workload(std::string_view workload);
 
+// It is plain, and so short that a whole census fits in a packet. A guest's name stays as it is.
+std::string name_in_census(std::string_view name);
+
 // The host is known to run no VM but its guests.
 bool is_clear(const Census& census);
 

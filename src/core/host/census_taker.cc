@@ -14,19 +14,19 @@ constexpr Duration kPatienceForLibvirt = 2500ms;
 CensusTaker::CensusTaker(Machine& machine, const std::map<Guest::Key, GuestPtr>& guests,
                          Task on_change)
     : machine_(machine), guests_(guests), on_change_(std::move(on_change)) {
-  find_libvirt();
+  is_needed();
 }
 
-bool CensusTaker::find_libvirt() {
-  if (!has_libvirt_ && machine_.has_libvirt()) {
-    has_libvirt_ = true;
+bool CensusTaker::is_needed() {
+  if (!may_have_other_vms_ && machine_.may_have_other_vms()) {
+    may_have_other_vms_ = true;
     census_.set_doubt("libvirt has yet to answer");
   }
-  return has_libvirt_;
+  return may_have_other_vms_;
 }
 
 void CensusTaker::tick() {
-  if (!find_libvirt()) return;
+  if (!is_needed()) return;
   if (!question_) {
     if (machine_.now() >= ask_at_) ask();
   } else if (!question_->is_overdue &&
@@ -39,21 +39,21 @@ void CensusTaker::tick() {
 }
 
 void CensusTaker::refresh(Task task) {
-  if (!find_libvirt() || (question_ && question_->is_overdue)) return task();
+  if (!is_needed() || (question_ && question_->is_overdue)) return task();
   awaiting_next_.push_back(std::move(task));
   if (!question_) ask();
 }
 
-std::set<std::string> CensusTaker::real_vms() const {
+std::set<std::string> names_of_real_vms(const std::map<Guest::Key, GuestPtr>& guests) {
   std::set<std::string> names;
-  for (const auto& [key, guest] : guests_) {
+  for (const auto& [key, guest] : guests) {
     if (guest->spec().has_machine()) names.insert(wire::name_of(guest->spec()));
   }
   return names;
 }
 
 void CensusTaker::ask() {
-  question_ = Question{machine_.now(), real_vms()};
+  question_ = Question{machine_.now(), names_of_real_vms(guests_)};
   awaiting_this_ = std::exchange(awaiting_next_, {});
   machine_.list_domains([this](const wire::Census& all) { on_answer(all); });
 }
@@ -65,7 +65,7 @@ void CensusTaker::on_answer(const wire::Census& all) {
   ask_at_ = machine_.now() + kCensusInterval;
 
   wire::Census unknown;
-  question.guests.merge(real_vms());
+  question.guests.merge(names_of_real_vms(guests_));
   for (const wire::Census::Domain& domain : all.domains()) {
     if (question.guests.contains(domain.name())) continue;
     if (domain.under_ferry()) {

@@ -8,7 +8,9 @@
 
 namespace ferry::host {
 
-// Follows what the host's libvirt runs beside its guests. None of it is saved, so a new agent is in
+std::set<std::string> names_of_real_vms(const std::map<Guest::Key, GuestPtr>& guests);
+
+// Follows which VMs the host runs beside its guests. None of it is saved, so a new agent is in
 // doubt until libvirt has answered it. Only one question is open at a time, since each that a hung
 // libvirtd has taken uses up one of its threads.
 class CensusTaker {
@@ -19,10 +21,10 @@ class CensusTaker {
 
   void tick();
   // Runs the task once libvirt has answered a question that was put after this call, or is overdue.
-  // On a host with no libvirt that is at once. Tasks run in the order of the calls.
+  // On a host that takes no census that is at once. Tasks run in the order of the calls.
   void refresh(Task task);
 
-  bool has_libvirt() const { return has_libvirt_; }
+  bool may_have_other_vms() const { return may_have_other_vms_; }
   bool is_refreshing() const { return !awaiting_this_.empty() || !awaiting_next_.empty(); }
   const wire::Census& census() const { return census_; }
 
@@ -33,8 +35,7 @@ class CensusTaker {
     bool is_overdue = false;
   };
 
-  bool find_libvirt();
-  std::set<std::string> real_vms() const;
+  bool is_needed();
   void ask();
   void on_answer(const wire::Census& all);
   void set_doubt(const std::string& doubt);
@@ -43,7 +44,7 @@ class CensusTaker {
   Machine& machine_;
   const std::map<Guest::Key, GuestPtr>& guests_;
   const Task on_change_;
-  bool has_libvirt_ = false;
+  bool may_have_other_vms_ = false;
   wire::Census census_;
   std::optional<Question> question_;
   Time ask_at_ = Time::min();

@@ -10,7 +10,7 @@ class HostCensus : public Rig {
     ticks(2);
   }
 
-  bool has_libvirt() const override { return true; }
+  bool may_have_other_vms() const override { return true; }
   void list_domains(const std::function<void(const wire::Census&)>& on_answer) override {
     ++questions;
     after(delay, [on_answer, listed = libvirt] { on_answer(listed); });

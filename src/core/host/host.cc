@@ -90,7 +90,7 @@ void Host::say_safe_if_empty() {
   census_taker_.refresh([this] {
     is_confirming_emptiness_ = false;
     if (is_empty()) state_.note_empty();
-    if (census_taker_.has_libvirt() && state_.has_said_safe()) report_soon();
+    if (census_taker_.may_have_other_vms() && state_.has_said_safe()) report_soon();
   });
 }
 
@@ -98,7 +98,7 @@ wire::Report Host::report() {
   state_.record_service();
   say_safe_if_empty();
   wire::Report report = state_.report();
-  if (census_taker_.has_libvirt()) *report.mutable_census() = census_taker_.census();
+  if (census_taker_.may_have_other_vms()) *report.mutable_census() = census_taker_.census();
   if (report.safe_to_reboot() && !wire::is_clear(report.census())) {
     report.set_safe_to_reboot(false);
     report.mutable_census()->set_withholds_safe(true);

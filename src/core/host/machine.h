@@ -52,8 +52,8 @@ class Machine {
   virtual uint64_t pages_held() const { return 0; }
   virtual Nodes read_nodes() const { return {}; }
   // Whether domains may run here, even if the host is not set up for real VMs.
-  virtual bool has_libvirt() const { return false; }
-  // Asks libvirt for every active domain. The answer comes later, or never.
+  virtual bool may_have_other_vms() const { return false; }
+  // Lists libvirt's active domains, and every other VM. The answer comes later, or never.
   virtual void list_domains(const std::function<void(const wire::Census&)>& /*on_answer*/) {}
   // Whether a guest's process has been killed, but has yet to end. The end calls report_soon().
   virtual bool has_dying_guests() const { return false; }

@@ -12,7 +12,7 @@ ferry_program(ferry-agent
   forwarder.cc line_socket.cc machine.cc main.cc migration.cc outbound.cc probes.cc process.cc
   domain_lister.cc qemu_query.cc reserving_mark.cc retired_lanes.cc runtime.cc state_file.cc write_watch.cc
   guest_placement.cc nodes.cc
-  enrolled_guest.cc
+  enrolled_guest.cc vm_processes.cc
   page_reader.cc preflight.cc
   LINKS ferry_fast_gcm ferry_guest ferry_host ferry_lanes ferry_memory ferry_outcome_files ferry_agent_options
         prometheus-cpp::core seccomp)

@@ -3,13 +3,15 @@
 #include <fcntl.h>
 
 #include <array>
+#include <thread>
 
 #include "programs/agent/preflight.h"
+#include "programs/agent/vm_processes.h"
 #include "wire/packet.h"
 
 namespace ferry::agent {
 
-bool DomainLister::has_libvirt() const {
+bool DomainLister::finds_libvirt() const {
   // The system's libvirt makes this before its first domain of a boot, and leaves it when it ends.
   constexpr const char* kStateFolder = "/run/libvirt/qemu";
   const qemu::HostSettings& settings = runtime_.options.real_vms;
@@ -17,7 +19,22 @@ bool DomainLister::has_libvirt() const {
          ::access(kStateFolder, F_OK) == 0 || errno != ENOENT;
 }
 
-void DomainLister::list(OnAnswer on_answer) {
+void DomainLister::list(std::set<std::string> guests, OnAnswer on_answer) {
+  if (!counts_processes()) return ask_libvirt(std::move(on_answer));
+  std::thread([this, guests = std::move(guests), on_answer = std::move(on_answer)] {
+    const auto found = VmProcesses::find("/", runtime_.options.count_vms == "network");
+    const auto add_them = [found, guests, on_answer](wire::Census census) {
+      found.add_to(census, guests);
+      on_answer(census);
+    };
+    runtime_.host.post([this, add_them] {
+      has_found_libvirt_ = has_found_libvirt_ || finds_libvirt();
+      has_found_libvirt_ ? ask_libvirt(add_them) : add_them({});
+    });
+  }).detach();
+}
+
+void DomainLister::ask_libvirt(OnAnswer on_answer) {
   on_answer_ = std::move(on_answer);
   if (process_) return ask();
   const std::string program = runtime_.options.qemu_command("list-domains").front();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "programs/agent/process.h"
 #include "programs/agent/runtime.h"
@@ -10,26 +11,31 @@
 namespace ferry::agent {
 
 // Asks libvirt for its active domains, through one `ferry-qemu list-domains` that ends with the
-// agent. The agent does not link libvirt, whose calls can hang. On the host's thread only.
+// agent. The agent does not link libvirt, whose calls can hang. It adds the VMs that this libvirt
+// did not start. On the host's thread only.
 class DomainLister {
  public:
   using OnAnswer = std::function<void(const wire::Census&)>;
 
   explicit DomainLister(Runtime& runtime) : runtime_(runtime) {}
 
-  // A host that is not set up for real VMs may run domains all the same.
-  bool has_libvirt() const;
+  // A host that is not set up for real VMs may run some all the same.
+  bool may_have_other_vms() const { return counts_processes() || finds_libvirt(); }
   // Answers later, and not at all while libvirt hangs. Don't call it again before that.
-  void list(OnAnswer on_answer);
+  void list(std::set<std::string> guests, OnAnswer on_answer);
 
  private:
   void ask();
+  bool counts_processes() const { return runtime_.options.count_vms != "libvirt"; }
+  bool finds_libvirt() const;
+  void ask_libvirt(OnAnswer on_answer);
   Result<> start();
   void read_answer();
   void give_up(const std::string& reason);
 
   Runtime& runtime_;
   std::optional<Process> process_;
+  bool has_found_libvirt_ = false;
   Fd socket_;
   OnAnswer on_answer_;
 };

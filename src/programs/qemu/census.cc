@@ -16,8 +16,6 @@
 namespace ferry::qemu {
 namespace {
 
-// More than a guest's name can have, and so few that a whole census fits in a packet.
-constexpr size_t kLongestDomainName = 100;
 constexpr size_t kFieldBytes = 8;  // more than protobuf adds to one
 
 // What the domain needs of a host is left out, since its guest will report that.
@@ -64,7 +62,7 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
     const pugi::xml_document xml = parse_xml(*text);
     if (!xml.select_node("domain/@id")) continue;  // likewise, and this is its definition
     wire::Census::Domain& entry = *census.add_domains();
-    entry.set_name(wire::plain_text(name_of(domain).substr(0, kLongestDomainName)));
+    entry.set_name(wire::name_in_census(name_of(domain)));
     entry.set_pages(xml.child("domain").child("memory").text().as_ullong() / (kPageBytes / kKiB));
     entry.set_under_ferry(select_one(xml, "domain/devices/emulator").ends_with("/ferry-emulator") ||
                           std::ranges::count(leaving, entry.name()) > 0);

@@ -157,6 +157,7 @@ class ControlPlane:
             *("--run-dir", self.run_dirs / host, "--data-dir", self.folder / "data" / host),
             *("--rack", rack, "--cell", cell, "--memory-mib", memory_mib),
             *("--controllers", self.fleet_ports, "--forwarding=false"),
+            "--count-vms=libvirt",  # other tests run QEMU on this machine
         )
 
     def signal(self, name, number):

@@ -1,0 +1,110 @@
+#include "programs/agent/vm_processes.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/files.h"
+#include "wire/census.h"
+#include "wire/texts.h"
+
+namespace ferry::agent {
+namespace {
+
+namespace fs = std::filesystem;
+
+// All zeros if there is no such file.
+struct stat status_of(const fs::path& path) {
+  struct stat status{};
+  ::stat(path.c_str(), &status);
+  return status;
+}
+
+// Every hypervisor has, until it ends. The folder has a link for each thread, and two more.
+bool has_several_threads(const fs::path& process) {
+  return status_of(process / "task").st_nlink > 3;
+}
+
+// Unlike ns/net, anybody may look at this file.
+ino_t network_of(const fs::path& process) { return status_of(process / "net/unix").st_ino; }
+
+bool is_hypervisor(std::string_view program) {
+  constexpr std::array<std::string_view, 7> kOthers{
+      "qemu", "qemu-kvm", "kvm", "lkvm", "crosvm", "firecracker", "cloud-hypervisor"};
+  return program.starts_with("qemu-system-") || std::ranges::count(kOthers, program) > 0;
+}
+
+std::string value_of(const std::string& arguments, const std::string& option) {
+  const size_t at = arguments.find('\0' + option + '\0');
+  return at == std::string::npos ? "" : &arguments[at + option.size() + 2];
+}
+
+// libvirt gives `-name guest=NAME,...`, and doubles each comma of the name.
+std::string domain_in(const std::string& arguments) {
+  constexpr std::string_view kPrefix = "guest=";
+  const std::string value = value_of(arguments, "-name");
+  std::string name;
+  for (size_t at = kPrefix.size(); value.starts_with(kPrefix) && at < value.size(); ++at) {
+    if (value[at] == ',') {
+      ++at;
+      if (value[at] != ',') break;
+    }
+    name += value[at];
+  }
+  return wire::name_in_census(name);
+}
+
+// Each VM holds the module, even if its program is unknown to us or hidden from us.
+bool is_kvm_in_use(const fs::path& root) {
+  return std::ranges::any_of(std::array{"kvm_intel", "kvm_amd"}, [&](const char* module) {
+    const Result<std::string> users = read_file(root / "sys/module" / module / "refcnt");
+    return users && std::atoi(users->c_str()) > 0;
+  });
+}
+
+}  // namespace
+
+VmProcesses VmProcesses::find(const fs::path& root, bool only_own_network) {
+  VmProcesses all;
+  const ino_t own_network = network_of(root / "proc/self");
+  std::error_code error;
+  for (fs::directory_iterator entry(root / "proc", error), end; !error && entry != end;
+       entry.increment(error)) {
+    const fs::path& process = entry->path();
+    if (std::atoi(process.filename().c_str()) == 0 || !has_several_threads(process)) continue;
+    if (only_own_network && network_of(process) != own_network) continue;
+    const Result<std::string> arguments = read_file(process / "cmdline");
+    if (!arguments) {
+      if (has_several_threads(process)) all.doubt_ = arguments.error();
+      continue;
+    }
+    const std::string program = fs::path(arguments->substr(0, arguments->find('\0'))).filename();
+    // libvirt starts a QEMU without a machine to ask what it can do.
+    if (!is_hypervisor(program) || value_of(*arguments, "-machine").starts_with("none")) continue;
+    all.found_.push_back({process, program, domain_in(*arguments)});
+  }
+  if (error) all.doubt_ = "can't list the host's processes: " + error.message();
+  if (all.found_.empty() && !only_own_network && is_kvm_in_use(root)) {
+    all.doubt_ = "some program uses KVM: see `fuser -v /dev/kvm`";
+  }
+  return all;
+}
+
+void VmProcesses::add_to(wire::Census& census, std::set<std::string> guests) const {
+  if (!census.doubt().empty()) return;  // any of them may be libvirt's
+  census.set_doubt(wire::plain_text(doubt_));
+  for (const wire::Census::Domain& domain : census.domains()) guests.insert(domain.name());
+  for (const auto& [folder, program, domain] : found_) {
+    if (guests.contains(domain) || !has_several_threads(folder)) continue;
+    if (census.domains_size() == wire::kMostDomains) {
+      return census.set_doubt("the host has more VMs than can be listed");
+    }
+    // No guest can have such a name.
+    census.add_domains()->set_name(
+        wire::name_in_census(fmt::format("{}[{}]", program, folder.filename().string())));
+  }
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,81 @@
+#include "programs/agent/vm_processes.h"
+
+#include <gmock/gmock.h>
+
+#include "base/files.h"
+#include "wire/census.h"
+
+namespace ferry::agent {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+// The kernel's files are made up, on a file system that counts a folder's links as proc does.
+class VmProcessesTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string name = "/dev/shm/ferry-processes-XXXXXX";
+    ASSERT_NE(::mkdtemp(name.data()), nullptr);
+    root = name;
+    start("self", "ferry-agent");
+  }
+  void TearDown() override { fs::remove_all(root); }
+
+  void start(const std::string& pid, std::string words) const {
+    std::ranges::replace(words, ' ', '\0');
+    const fs::path process = root / "proc" / pid;
+    ASSERT_TRUE(write_file(process / "cmdline", words + '\0', Readers::kOwner));
+    for (const char* each : {"task/1", "task/2", "net/unix"})
+      fs::create_directories(process / each);
+  }
+
+  std::vector<std::string> names_after(const VmProcesses& found) {
+    found.add_to(census, {"guest"});
+    std::vector<std::string> names;
+    for (const wire::Census::Domain& domain : census.domains()) names.push_back(domain.name());
+    return names;
+  }
+
+  fs::path root;
+  wire::Census census;
+};
+
+TEST_F(VmProcessesTest, EachVmThatLibvirtDoesNotListIsAdded) {
+  census.add_domains()->set_name("a,b");
+  start("10", "/usr/bin/qemu-system-x86_64 -name guest=a,,b,debug-threads=on");
+  start("11", "/usr/bin/qemu-system-x86_64 -name guest=guest,debug-threads=on");
+  start("12", "/usr/bin/qemu-system-x86_64 -S -machine none,accel=kvm:tcg");
+  start("13", "qemu-img convert");
+  start("14", "/usr/libexec/qemu-kvm -name guest");
+  EXPECT_THAT(names_after(VmProcesses::find(root, false)), ElementsAre("a,b", "qemu-kvm[14]"));
+}
+
+TEST_F(VmProcessesTest, OneThatEndedBeforeLibvirtAnsweredIsNot) {
+  start("10", "qemu-system-x86_64 -name guest=web");
+  const VmProcesses found = VmProcesses::find(root, false);
+  fs::remove(root / "proc/10/task/2");
+  EXPECT_THAT(names_after(found), ElementsAre());
+}
+
+TEST_F(VmProcessesTest, AnotherNetworksVmCountsUnlessThatIsAnotherHost) {
+  start("10", "firecracker");
+  EXPECT_THAT(names_after(VmProcesses::find(root, true)), ElementsAre());
+  EXPECT_THAT(names_after(VmProcesses::find(root, false)), ElementsAre("firecracker[10]"));
+}
+
+TEST_F(VmProcessesTest, AnUnknownUserOfKvmLeavesADoubt) {
+  for (const std::string users : {"0\n", "2\n"}) {
+    ASSERT_TRUE(write_file(root / "sys/module/kvm_amd/refcnt", users, Readers::kOwner));
+    VmProcesses::find(root, false).add_to(census, {});
+    EXPECT_EQ(wire::is_clear(census), users == "0\n");
+  }
+}
+
+TEST_F(VmProcessesTest, SoDoProcessesThatCannotBeListed) {
+  VmProcesses::find(root / "nowhere", false).add_to(census, {});
+  EXPECT_FALSE(wire::is_clear(census));
+}
+
+}  // namespace
+}  // namespace ferry::agent
