@@ -12,6 +12,7 @@ from fleet import *
 PROGRAMS = {
     "ssh": 'for last; do :; done; sh -c "$last" || exit; case $last in cat*boot_id) ! mkdir broke || exit 255; esac',
     "sleep": "",
+    "pgrep": "exit 1",
     "systemd-run": "echo new >installed",
     "systemctl": "test $1 = reboot && echo reboot >>boot && cp installed kernel; echo running",
     "linux-version": "cat installed",

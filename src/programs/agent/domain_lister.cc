@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <array>
-#include <thread>
 
 #include "programs/agent/preflight.h"
 #include "programs/agent/vm_processes.h"
@@ -21,7 +20,7 @@ bool DomainLister::finds_libvirt() const {
 
 void DomainLister::list(std::set<std::string> guests, OnAnswer on_answer) {
   if (!counts_processes()) return ask_libvirt(std::move(on_answer));
-  std::thread([this, guests = std::move(guests), on_answer = std::move(on_answer)] {
+  scanner_.post([this, guests = std::move(guests), on_answer = std::move(on_answer)] {
     const auto found = VmProcesses::find("/", runtime_.options.count_vms == "network");
     const auto add_them = [found, guests, on_answer](wire::Census census) {
       found.add_to(census, guests);
@@ -31,7 +30,7 @@ void DomainLister::list(std::set<std::string> guests, OnAnswer on_answer) {
       has_found_libvirt_ = has_found_libvirt_ || finds_libvirt();
       has_found_libvirt_ ? ask_libvirt(add_them) : add_them({});
     });
-  }).detach();
+  });
 }
 
 void DomainLister::ask_libvirt(OnAnswer on_answer) {

@@ -38,6 +38,7 @@ class DomainLister {
   bool has_found_libvirt_ = false;
   Fd socket_;
   OnAnswer on_answer_;
+  net::Reactor scanner_{"census"};  // reading another process's arguments can hang
 };
 
 }  // namespace ferry::agent
