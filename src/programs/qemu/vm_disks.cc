@@ -1,25 +1,20 @@
 // What a Vm knows of its disks, and how a suspended one gives them up and takes them back.
 #include <fmt/format.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 #include "programs/qemu/drives.h"
 #include "programs/qemu/vm.h"
 
 namespace ferry::qemu {
 namespace {
 
+// The kernel names the socket, so it needs no file. Once shut down, it refuses every connection.
 Result<Fd> listen_to_nobody() {
-  std::string folder = "/tmp/ferry-qemu.XXXXXX";
-  if (::mkdtemp(folder.data()) == nullptr) return fail_with_errno("can't make a folder in /tmp");
-  sockaddr_un address{.sun_family = AF_UNIX};
-  (folder + "/socket").copy(address.sun_path, sizeof address.sun_path - 1);
-  Result<Fd> listener = Fd(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (::bind(listener->get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
-      ::listen(listener->get(), 1) != 0) {
-    listener = fail_with_errno("can't make a socket");
+  const sockaddr address{.sa_family = AF_UNIX};
+  Fd listener(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::bind(listener.get(), &address, sizeof address.sa_family) != 0 ||
+      ::shutdown(listener.get(), SHUT_RD) != 0 || ::listen(listener.get(), 1) != 0) {
+    return fail_with_errno("can't make a socket");
   }
-  ::unlink(address.sun_path);
-  ::rmdir(folder.c_str());
   return listener;
 }
 
@@ -60,7 +55,7 @@ Result<> Vm::check_files() {
 }
 
 // For a VM that was saved, and must not run. Apart from `cont`, only exporting a disk has QEMU take
-// it back. Nobody can read these exports, since their socket has no name.
+// it back. Nobody can read these exports.
 Result<> Vm::take_disks_back() {
   if (!saved_state_ || taken_back_ == TakenBack::kAll) return {};
   if (const std::string disk = domain_.disks().find_locked(true);
