@@ -55,6 +55,7 @@ std::atomic<bool> is_attended = false;
 std::atomic<bool> owes_postcopy_status = false;
 std::atomic<bool> doubts = false;
 std::atomic<bool> owes_answer_to_stop = false;
+std::atomic<bool> may_have_changed_a_device = false;
 
 // A libvirtd that restarts holds a job of its own until QEMU has greeted it and answered it. So
 // only the one that started a waiting copy gets all its answers before the Run.
@@ -208,6 +209,29 @@ bool withholds_greeting() {
   return was != Greeting::kFree && was != Greeting::kFirst;
 }
 
+// Besides queries, these are what libvirt sends as it connects, and as it ends a migration's job.
+bool leaves_devices_alone(std::string_view command) {
+  constexpr std::array<std::string_view, 7> kStarts{"query-",  "qom-get",    "qom-list",  "qmp_",
+                                                    "migrate", "object-del", "screendump"};
+  return std::ranges::any_of(kStarts, [&](auto start) { return command.starts_with(start); });
+}
+
+void note_command(char byte) {
+  static constinit Finder execute(R"("execute":")");
+  static constinit std::array<char, 16> name{};
+  static constinit size_t size = 0;
+  static constinit bool is_in_name = false;
+  if (!is_in_name) {
+    is_in_name = execute.read(byte);
+    size = 0;
+  } else if (byte != '"' && size < name.size()) {
+    name[size++] = byte;
+  } else {
+    is_in_name = false;
+    if (!leaves_devices_alone({name.data(), size})) may_have_changed_a_device = true;
+  }
+}
+
 // Spoils the commands that QEMU must refuse, as it reads them. One thread reads the monitors.
 void read_from_libvirt(char& byte) {
   // Even before its Load, `cont` has QEMU take the disks over and read qcow2's tables, which the
@@ -229,6 +253,7 @@ void read_from_libvirt(char& byte) {
   static constinit Finder jobs(R"("execute":"query-jobs)");
 
   const char read = byte;
+  note_command(read);
   if (incoming.read(read) && fakes_postcopy) byte = '-';
   if (channels.read(read)) is_attended = true;
   if (disks.read(read)) {
@@ -374,6 +399,11 @@ int obey_about_libvirt(Request::Kind kind, std::string_view events) {
     case Request::kBeSpared:
       if (advance(Greeting::kWithheld, Greeting::kGiven)) tell_libvirt(kGreeting);
       return greeting == Greeting::kSpared ? 0 : EAGAIN;
+    case Request::kForgetCommands:
+      may_have_changed_a_device = false;
+      return 0;
+    case Request::kFindOnlyQueries:
+      return may_have_changed_a_device ? EBUSY : 0;
     case Request::kFindAttention:
       return is_attended ? 0 : EAGAIN;
     case Request::kFakePostcopy:

@@ -41,6 +41,9 @@ std::string Vm::find_blocker() {
       (drives::sizes(qmp_) != saved_disk_sizes_ || domain_.latest_digest() != saved_digest_)) {
     return "its XML or a disk's size changed after its last move was aborted: use `virsh resume`";
   }
+  if (status().suspended() && saved_state_ && !qemu_.ask(Request::kFindOnlyQueries)) {
+    return "libvirt may have changed a device after its last move was aborted: use `virsh resume`";
+  }
   // Each host may have its own file, which QEMU fills from the state only when the VM next runs.
   if (status().suspended() && has_writable_flash()) {
     return "it is suspended, so its UEFI variables would not follow it: use `virsh resume`";
@@ -184,6 +187,7 @@ Result<> Vm::save(const Description& description) {
   trailer.mutable_disk_sizes()->Assign(disk_sizes_.begin(), disk_sizes_.end());
   if (const Result<> ended = append_trailer(state, trailer); !ended) return ended;
   saved_state_ = std::move(state);
+  qemu_.ask(Request::kForgetCommands);
   saved_disk_sizes_ = disk_sizes_;
   saved_digest_ = description.digest();
   taken_back_ = TakenBack::kNone;
