@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include "base/clock.h"
 #include "programs/qemu/drives.h"
+#include "programs/qemu/pending_reboot.h"
 #include "programs/qemu/state_collector.h"
 #include "programs/qemu/trailer.h"
 #include "programs/qemu/vm.h"
@@ -34,8 +35,7 @@ std::string Vm::find_blocker() {
   if (may_lack_disks_) {
     return "it has not run since libvirt dumped, restored or migrated it: use `virsh resume`";
   }
-  // `virsh reboot` presses the button too, and only this host's libvirtd knows which was meant.
-  if (now() < powers_off_by_) return "its power button was pressed, and it has yet to power off";
+  if (const Result<> free = check_button(powers_off_by_); !free) return free.error();
   // QEMU can't save it again without running it, and the state that we have is for the old domain.
   if (status().suspended() && saved_state_ &&
       (drives::sizes(qmp_) != saved_disk_sizes_ || domain_.latest_digest() != saved_digest_)) {

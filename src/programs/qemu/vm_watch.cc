@@ -6,6 +6,7 @@
 #include "programs/guest/server.h"
 #include "programs/qemu/drives.h"
 #include "programs/qemu/ending.h"
+#include "programs/qemu/pending_reboot.h"
 #include "programs/qemu/vm.h"
 
 namespace ferry::qemu {
@@ -19,15 +20,12 @@ constexpr Duration kIntervalBeforeCommit = 5ms;  // nothing tells of a signal to
 // One reboot causes several resets, because the firmware resets the machine too. Resets within this
 // time count as one.
 constexpr Duration kResetsOfOneReboot = 2s;
-// As long as libvirt-guests gives a guest to shut down. A guest may also ignore its power button.
-constexpr Duration kTimeToPowerOff = 5min;
 
 }  // namespace
 
 void Vm::on_event(const Json& event) {
   const std::string name = text_at(event, "/event");
-  const Duration time = number_at(event, "/timestamp/seconds") * 1s +
-                        number_at(event, "/timestamp/microseconds") * 1us;
+  const Duration time = time_of(event);
   if (is_handed_over(state_) && (name == "RESUME" || name == "RESET")) {
     memory::set_run_mark(guest::kImageFd);
   }
@@ -58,7 +56,9 @@ void Vm::on_event(const Json& event) {
   } else if (name == "WAKEUP") {
     change_status([](Status& status) { status.set_asleep(false); });
   } else if (name == "POWERDOWN") {
-    powers_off_by_ = now() + kTimeToPowerOff;
+    powers_off_by_ =
+        end_of_wait_for_button(status_file_of(domain_.host().libvirt, identity_.vm.value),
+                               unix_time() - time, powers_off_by_);
   } else if (name == "GUEST_PANICKED") {
     has_panicked_ = text_at(event, "/data/action") != "run";
   } else if (name == preload::kLibvirtEvent) {

@@ -12,6 +12,7 @@
 #include "programs/qemu/ending.h"
 #include "programs/qemu/enrolled/admission.h"
 #include "programs/qemu/enrolled/disk_covers.h"
+#include "programs/qemu/pending_reboot.h"
 #include "programs/qemu/trailer.h"
 #include "wire/census.h"
 
@@ -47,7 +48,7 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
       monitor_(monitor),
       qemu_(std::move(ram), monitor),
       notes_(notes),
-      life_(monitor, notes_),
+      life_(monitor, notes_, status_file_of(domain.host().libvirt, identity.vm.value)),
       record_(std::move(record), identity.shape.vcpus),
       clock_(domain.finder(), /*incoming=*/false) {
   monitor_.set_on_event([this](const Json& event) { life_.on_event(event); });

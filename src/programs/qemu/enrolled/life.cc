@@ -4,25 +4,27 @@
 #include "programs/qemu/drives.h"
 #include "programs/qemu/ending.h"
 #include "programs/qemu/enrolled/monitor.h"
+#include "programs/qemu/pending_reboot.h"
 
 namespace ferry::qemu::enrolled {
 namespace {
 
 constexpr Duration kLookInterval = 1s;
 constexpr Duration kResetsOfOneReboot = 2s;
-constexpr Duration kTimeToPowerOff = 5min;
 constexpr Duration kTimeForLibvirtToEndIt = 5s;
 constexpr Duration kTimeForLibvirtToTell = 2s;
 constexpr Duration kTimeInFirmware = 2min;
 
 }  // namespace
 
-Life::Life(Qmp& monitor, Notes& notes) : monitor_(monitor), notes_(notes), reset_at_(now()) {}
+Life::Life(Qmp& monitor, Notes& notes, std::filesystem::path status_file)
+    : monitor_(monitor), notes_(notes), status_file_(std::move(status_file)), reset_at_(now()) {}
 
 void Life::on_event(const Json& event) {
   const std::string name = text_at(event, "/event");
   if (name == "POWERDOWN") {
-    notes_.powers_off_by = now() + kTimeToPowerOff;
+    notes_.powers_off_by =
+        end_of_wait_for_button(status_file_, unix_time() - time_of(event), notes_.powers_off_by);
   } else if (name == kMissedRebootEvent) {
     may_reboot_until_ = now() - number_at(event, "/data/ago_ms") * 1ms + kTimeToPowerOff;
     may_reboot_again_until_ = now() + kTimeToPowerOff;
@@ -73,9 +75,7 @@ Result<> Life::look() {
     return fail("QEMU can't save the VM: " + reason);
   }
   if (drives::has_block_job(monitor_)) return fail("a block job is at work on one of its disks");
-  if (now() < notes_.powers_off_by) {
-    return fail("its power button was pressed, and it has yet to power off");
-  }
+  if (Result<> free = check_button(notes_.powers_off_by); !free) return free;
   if (now() < may_reboot_until_ ||
       (now() < may_reboot_again_until_ && may_have_heard_its_button())) {
     return fail(

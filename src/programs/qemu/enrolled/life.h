@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "programs/qemu/enrolled/notes.h"
 #include "programs/qemu/libvirt.h"
 #include "programs/qemu/qmp.h"
@@ -11,7 +13,7 @@ namespace ferry::qemu::enrolled {
 // asked of QEMU. They only prompt that question, and tell of what leaves no state behind.
 class Life {
  public:
-  Life(Qmp& monitor, Notes& notes);
+  Life(Qmp& monitor, Notes& notes, std::filesystem::path status_file);
 
   void on_event(const Json& event);
   bool is_look_due() const;
@@ -35,6 +37,7 @@ class Life {
 
   Qmp& monitor_;
   Notes& notes_;
+  const std::filesystem::path status_file_;
   std::string state_ = "running";  // QEMU's name for it
   Time state_since_;
   Time look_at_;

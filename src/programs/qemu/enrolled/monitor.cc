@@ -6,8 +6,8 @@
 
 #include <array>
 
-#include "programs/qemu/enrolled/pending_reboot.h"
 #include "programs/qemu/libvirt.h"
+#include "programs/qemu/pending_reboot.h"
 
 namespace ferry::qemu::enrolled {
 namespace {
@@ -44,7 +44,8 @@ class Relay {
     }
     domain_ = std::move(*found);
     // Before our first command, since libvirt writes its status when it taints the domain.
-    if (const std::optional<Duration> age = least_age_of_pending_reboot(uri_, name_)) {
+    if (const std::optional<Duration> age =
+            least_age_of_pending_reboot(status_file_of(uri_, name_))) {
       tell(kMissedRebootEvent, fmt::format(R"({{"ago_ms":{}}})", *age / 1ms));
     }
     return {};
@@ -64,7 +65,10 @@ class Relay {
   }
 
   void tell(std::string_view name, std::string_view data) const {
-    const std::string line = fmt::format("{{\"event\":\"{}\",\"data\":{}}}\n", name, data);
+    const std::string line =
+        fmt::format(R"({{"event":"{}","data":{},"timestamp":{{"seconds":{}}}}})"
+                    "\n",
+                    name, data, unix_time() / 1s);
     ::send(events_.get(), line.data(), line.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
   }
 
