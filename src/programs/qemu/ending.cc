@@ -66,6 +66,10 @@ Result<std::string> judge(const Ending& ending,
     case VIR_DOMAIN_SHUTOFF_FROM_SNAPSHOT:
       return "libvirt ended its QEMU for a snapshot or a revert. If it runs again, `ferry enrol` "
              "takes it back";
+    case VIR_DOMAIN_SHUTOFF_SHUTDOWN:
+      // A QEMU that a signal ends does not wait for libvirtd to come back and hear of it.
+      if (ending.may_have_missed_events && ending.cause.empty()) return "";
+      [[fallthrough]];
     default:
       if (!was_signalled_by_libvirt(ending)) return fail(ending.last_words);
       return ending.has_migrated ? "libvirt migrated it to another host, or saved it to a file"

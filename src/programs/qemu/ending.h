@@ -18,6 +18,7 @@ struct Ending {
   bool has_migrated;       // it had finished a migration of libvirt's, to a host or to a file
   pid_t libvirts_pid;      // of the libvirtd that was last connected to it, or 0
   std::optional<int> libvirts_reason;  // why the domain is off, if libvirt has told already
+  bool may_have_missed_events = false;
 };
 
 // An end is a shutdown only if the guest or libvirt asked for it. Gives GuestStatus.ending if so,

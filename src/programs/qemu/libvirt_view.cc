@@ -42,6 +42,15 @@ void LibvirtView::show_as_it_is(bool is_suspended) {
   if (is_suspended) qemu_.ask(Ask::kSayStopped, kToRunning);
 }
 
+// A libvirtd that starts ends or restarts a VM that has powered off, unless it has that as asleep.
+void LibvirtView::end_stale_sleep(bool is_suspended) {
+  if (text_at(qmp_.call("query-status").value_or(nullptr), "/status") != "shutdown") {
+    return show_as_it_is(is_suspended);
+  }
+  show_running();
+  qemu_.ask(Ask::kSayStopped, event_line("SHUTDOWN", {{"guest", true}}));
+}
+
 // For a VM that is to run again while libvirt has it as stopped. A dump or a save that begins
 // meanwhile notes that state, and waits for QEMU. It would then stop the VM that runs by now, and
 // leave it paused. So QEMU refuses such a job, until libvirt has the VM as running, with no job.
@@ -192,7 +201,7 @@ void LibvirtView::tend(bool is_suspended, bool has_all_pages) {
     doubts_ = false;
     qemu_.ask(Ask::kTrust);
   }
-  if (domain_.take_seen_asleep()) show_as_it_is(is_suspended);
+  if (domain_.take_seen_asleep()) end_stale_sleep(is_suspended);
   if (is_suspended) claim_at_ = Time::max();  // `virsh resume` will take them
   if (has_all_pages && now() >= claim_at_) {
     claim_at_ = claim() ? Time::max() : now() + kIntervalOfLateClaims;

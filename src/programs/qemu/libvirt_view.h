@@ -58,6 +58,7 @@ class LibvirtView {
   void finish_arrival(bool is_suspended);
   void shut_libvirt_out();
   void show_as_it_is(bool is_suspended);
+  void end_stale_sleep(bool is_suspended);
   void doubt();
   std::vector<std::string> describe_devices();
   void tell_of_devices();

@@ -311,6 +311,7 @@ Result<> EnrolledVm::wake() {
   const std::string state = text_at(*status, "/status");
   if (state == "running") return qemu_.tell_libvirt({"RESUME"});
   if (state == "suspended") return {};
+  if (state == "shutdown") return qemu_.tell_libvirt({"RESUME", "SHUTDOWN", "STOP"});
   if (notes_.stage != Stage::kStopped || (state != "paused" && state != "prelaunch")) {
     return qemu_.tell_libvirt({"RESUME", "STOP"});
   }

@@ -118,10 +118,12 @@ Result<std::string> Life::judge_end(const std::function<Result<libvirt::Handle>(
     std::ignore = monitor_.read_events();
   }
   if (state_ == "guest-panicked") return fail("the VM panicked, and was then ended");
-  Ending ending{.cause = shutdown_cause_, .last_words = "QEMU ended"};
+  Ending ending{
+      .cause = shutdown_cause_, .last_words = "QEMU ended", .may_have_missed_events = true};
   for (const auto& [event, reason] :
        {std::pair(VIR_DOMAIN_EVENT_STOPPED_DESTROYED, VIR_DOMAIN_SHUTOFF_DESTROYED),
         std::pair(VIR_DOMAIN_EVENT_STOPPED_FROM_SNAPSHOT, VIR_DOMAIN_SHUTOFF_FROM_SNAPSHOT),
+        std::pair(VIR_DOMAIN_EVENT_STOPPED_SHUTDOWN, VIR_DOMAIN_SHUTOFF_SHUTDOWN),
         std::pair(VIR_DOMAIN_EVENT_STOPPED_MIGRATED, VIR_DOMAIN_SHUTOFF_MIGRATED),
         std::pair(VIR_DOMAIN_EVENT_STOPPED_SAVED, VIR_DOMAIN_SHUTOFF_SAVED)}) {
     if (libvirts_ending_ == event) ending.libvirts_reason = reason;
