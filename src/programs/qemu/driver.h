@@ -9,6 +9,13 @@
 
 namespace ferry::qemu {
 
+constexpr Duration kHungAfter = 2s;  // of a QEMU that owes an answer
+// libvirt ends or restarts a VM that has powered off at once, unless libvirtd is down or hung.
+constexpr Duration kTimeForLibvirtToEndIt = 5s;
+// One reboot causes several resets, because the firmware resets the machine too. Resets within this
+// time count as one.
+constexpr Duration kResetsOfOneReboot = 2s;
+
 // What the Server asks of one copy of a real VM, whoever started its QEMU.
 //
 // A command may take as long as QEMU is blocked. So one thread makes all the calls, and others use

@@ -17,9 +17,6 @@ constexpr Duration kPingInterval = 1s;
 constexpr Duration kTimeToFlush = 4s;
 constexpr Duration kBusyInterval = 20ms;
 constexpr Duration kIntervalBeforeCommit = 5ms;  // nothing tells of a signal to a frozen process
-// One reboot causes several resets, because the firmware resets the machine too. Resets within this
-// time count as one.
-constexpr Duration kResetsOfOneReboot = 2s;
 
 }  // namespace
 

@@ -21,7 +21,6 @@ namespace {
 
 constexpr Duration kTendInterval = 200ms;
 constexpr Duration kIntervalBeforeCommit = 5ms;  // nothing tells of a signal to a frozen process
-constexpr Duration kPatienceForALook = 10s;
 constexpr int kTriesToFreeze = 20;
 constexpr const char* kInterrupted =
     "its last handover was interrupted, and it has yet to run again";
@@ -48,6 +47,7 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
       monitor_(monitor),
       qemu_(std::move(ram), monitor),
       notes_(notes),
+      silence_(domain.finder()),
       life_(monitor, notes_, status_file_of(domain.host().libvirt, identity.vm.value)),
       record_(std::move(record), identity.shape.vcpus),
       clock_(domain.finder(), /*incoming=*/false) {
@@ -68,10 +68,10 @@ void EnrolledVm::keep_domain() {
 }
 
 Result<> EnrolledVm::look() {
-  unanswered_since_ = now();
+  silence_.on_question();
   Result<> movable = life_.look();
   if (movable) movable = note_opened_files();
-  unanswered_since_ = Time::max();
+  if (life_.has_answered()) silence_.on_answer();
   if (life_.runs()) {
     record_.on_run(unix_time());
     clock_.on_free_run();
@@ -98,9 +98,7 @@ wire::GuestStatus EnrolledVm::status() const {
   MutexLock lock(mutex_);
   wire::GuestStatus status = status_;
   lock.unlock();
-  if (unanswered_since_.load() < now() - kPatienceForALook) {
-    status.set_unmovable("libvirt or its QEMU does not answer");
-  }
+  silence_.tell(status);
   if (const std::string found = domain_.obstacles(); !found.empty()) status.set_unmovable(found);
   domain_.tell_needs(status);
   return status;
@@ -180,6 +178,7 @@ Result<Description> EnrolledVm::guard() {
   description = domain_.lock();
   if (!description) return description;
   if (const Result<> movable = life_.look(); !movable) return fail(movable.error());
+  silence_.on_answer();
   if (drives::top_nodes(monitor_) != offer_->nodes ||
       drives::sizes(monitor_) != offer_->disk_sizes || libvirts_state() != VIR_DOMAIN_PMSUSPENDED) {
     return fail(kChangedSinceOffer);

@@ -6,6 +6,7 @@
 #include "programs/qemu/enrolled/blocks.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
 #include "programs/qemu/enrolled/life.h"
+#include "programs/qemu/enrolled/silence.h"
 #include "programs/qemu/run_record.h"
 
 namespace ferry::qemu::enrolled {
@@ -66,6 +67,7 @@ class EnrolledVm final : public Driver {
   Qmp& monitor_;
   ForeignQemu qemu_;
   Notes notes_;
+  Silence silence_;
   Life life_;
   RunRecord record_;
   ClockKeeper clock_;
@@ -75,7 +77,6 @@ class EnrolledVm final : public Driver {
   std::optional<Offer> offer_;
   Fd saved_state_;            // the last Stop's answer, until the VM runs again
   libvirt::Handle long_job_;  // in place of a lock that was lost, until QEMU has its disks back
-  std::atomic<Time> unanswered_since_ = Time::max();
 
   mutable Mutex mutex_;
   wire::GuestStatus status_ FERRY_GUARDED_BY(mutex_);

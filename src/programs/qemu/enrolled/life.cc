@@ -1,6 +1,7 @@
 #include "programs/qemu/enrolled/life.h"
 
 #include "base/clock.h"
+#include "programs/qemu/driver.h"
 #include "programs/qemu/drives.h"
 #include "programs/qemu/ending.h"
 #include "programs/qemu/enrolled/monitor.h"
@@ -10,8 +11,6 @@ namespace ferry::qemu::enrolled {
 namespace {
 
 constexpr Duration kLookInterval = 1s;
-constexpr Duration kResetsOfOneReboot = 2s;
-constexpr Duration kTimeForLibvirtToEndIt = 5s;
 constexpr Duration kTimeForLibvirtToTell = 2s;
 constexpr Duration kTimeInFirmware = 2min;
 
@@ -57,6 +56,7 @@ bool Life::is_look_due() const { return now() >= look_at_; }
 Result<> Life::look() {
   look_at_ = now() + kLookInterval;
   const Result<Json> status = monitor_.call("query-status");
+  has_answered_ = status.has_value();
   if (!status) {
     reset_at_ = now();
     has_booted_ = false;

@@ -19,6 +19,7 @@ class Life {
   bool is_look_due() const;
   // Asks QEMU. Fails, with the reason, unless the VM runs and could be saved.
   Result<> look();
+  bool has_answered() const { return has_answered_; }
 
   // As of the last look that QEMU answered.
   bool runs() const { return state_ == "running"; }
@@ -42,6 +43,7 @@ class Life {
   Time state_since_;
   Time look_at_;
   Time reset_at_;  // or the earliest time since which we would have heard of a reset
+  bool has_answered_ = false;
   bool has_booted_ = false;
   bool is_disturbed_ = false;
   Time rebooted_at_;
