@@ -43,6 +43,10 @@ uint64_t pages_of(const Census& census, const VmSpec& guest) {
   return 0;
 }
 
+uint64_t pages_beyond(const Census& census, const VmSpec& guest) {
+  return guest.pages() - std::min(guest.pages(), pages_of(census, guest));
+}
+
 Result<> take_outline(const Census& census, VmSpec& guest) {
   constexpr uint64_t kMostPaddingPages = kMostRegions * 2 * kMiB / kPageBytes;
   for (const Census::Domain& domain : census.domains()) {

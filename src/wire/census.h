@@ -35,6 +35,8 @@ bool is_clear(const Census& census);
 uint64_t pages_of(const Census& census);
 // Of the domain that this guest would stand for, which needs no room beside the guest's own.
 uint64_t pages_of(const Census& census, const VmSpec& guest);
+// What that guest adds to them. A census lists a domain for a moment after it has been enrolled.
+uint64_t pages_beyond(const Census& census, const VmSpec& guest);
 
 // Gives that guest the domain's memory and vCPUs.
 Result<> take_outline(const Census& census, VmSpec& guest);

@@ -53,6 +53,20 @@ TEST_F(HostCensus, ADomainThatStartedSinceTheLastLookKeepsTheHostFromSayingSafe)
   EXPECT_TRUE(host->report().safe_to_reboot());
 }
 
+TEST_F(HostCensus, DomainsThatAreEnrolledTogetherCountOnce) {
+  wire::Hypervisor hypervisor;
+  hypervisor.set_qemu_version("7.2.19");
+  host->set_hypervisor(hypervisor);
+  wire::Orders orders;
+  for (const char* name : {"first", "second"}) {
+    start_domain(name);
+    (*orders.add_create()->mutable_spec() = spec_of(name)).mutable_machine();
+  }
+  ticks(5);
+  host->obey(orders);
+  EXPECT_EQ(host->report().guests_size(), 2);
+}
+
 TEST_F(HostCensus, ASafeHostAsksLibvirtBeforeItEchoesOrders) {
   become_safe();
   start_domain("legacy");

@@ -40,6 +40,19 @@ TEST_F(RealVms, OneIsCreatedWhereItCanRunAndOnlyOnce) {
   EXPECT_EQ(create("machine {}").error().code(), api::Reply::Error::conflict);
 }
 
+TEST_F(RealVms, ADomainThatIsBeingEnrolledCountsOnce) {
+  for (const char* name : {"web", "db"}) {
+    wire::Census::Domain& domain = *rig.hosts["r0h0"].self.mutable_census()->add_domains();
+    domain.set_name(name);
+    domain.set_pages(1024 * kMiB / kPageBytes);
+  }
+  rig.run(2s);
+  ASSERT_FALSE(create(R"(host: "r0h0" machine {})").has_error());
+  const api::Reply second =
+      rig.command(R"(create_vm {id: "db" memory_mib: 1024 host: "r0h0" machine {}})");
+  EXPECT_EQ(second.error().message(), "");
+}
+
 TEST_F(RealVms, OneThatNoHostCanRunIsRefusedWithTheReason) {
   EXPECT_THAT(create(R"(machine {needs: "the bridge 'br1'"})").error().message(),
               HasSubstr("does not offer the bridge 'br1'"));

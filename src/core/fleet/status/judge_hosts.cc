@@ -82,7 +82,7 @@ HostStatus Judge::status_of(const Host& host) const {
 
 void Judge::count_guests(const Host& host, HostStatus& status) const {
   const auto add = [&](const wire::VmSpec& spec) {
-    status.used_pages += spec.pages();
+    status.used_pages += wire::pages_beyond(host.report->census(), spec);
     if (const Label label = label_of(spec.anti_affinity())) status.labels.push_back(label);
   };
   const std::vector<const Vm*>& images = observed(host).images;
