@@ -14,8 +14,8 @@ namespace json = boost::json;
 using Arguments = std::vector<std::string>;
 
 // Before QEMU 5.1's machine types, libvirt gives NUMA nodes only sizes, and QEMU makes one backend
-// for them all. This names that backend, and returns the nodes' sizes.
-std::vector<uint64_t> name_common_backend(Arguments& arguments) {
+// for them all.
+std::vector<uint64_t> sizes_of_bare_nodes(const Arguments& arguments) {
   constexpr std::string_view kSize = ",mem=";
   std::vector<uint64_t> sizes;
   for (const std::string& argument : arguments) {
@@ -23,6 +23,12 @@ std::vector<uint64_t> name_common_backend(Arguments& arguments) {
     if (!argument.starts_with("node,nodeid=") || at == std::string::npos) continue;
     sizes.push_back(std::strtoull(&argument[at + kSize.size()], nullptr, 10) * kMiB);
   }
+  return sizes;
+}
+
+// Names that backend, and returns the nodes' sizes.
+std::vector<uint64_t> name_common_backend(Arguments& arguments) {
+  std::vector<uint64_t> sizes = sizes_of_bare_nodes(arguments);
   if (sizes.empty()) return sizes;
   const json::object backend{{"qom-type", "memory-backend-ram"},
                              {"id", "pc.ram"},
@@ -52,14 +58,20 @@ json::object in_image(const json::object& libvirts, int image_fd) {
 
 }  // namespace
 
+Result<> check_node_sizes(const Arguments& arguments) {
+  const std::vector<uint64_t> sizes = sizes_of_bare_nodes(arguments);
+  if (sizes.size() > 1 && !std::ranges::equal(sizes, sizes, {}, wire::padded_bytes)) {
+    return fail("with this machine type, each NUMA node's memory must be a multiple of 2 MiB");
+  }
+  return {};
+}
+
 // libvirt lists the backends in the order of wire::read_regions().
 Result<std::string> replace_backends(Arguments& arguments, int image_fd,
                                      const Equipment& equipment) {
   std::vector<uint64_t> sizes = name_common_backend(arguments);
   const bool has_common_backend = !sizes.empty();
-  if (sizes.size() > 1 && !std::ranges::equal(sizes, sizes, {}, wire::padded_bytes)) {
-    return fail("with this machine type, each NUMA node's memory must be a multiple of 2 MiB");
-  }
+  if (const Result<> fit = check_node_sizes(arguments); !fit) return fail(fit.error());
   std::string parts;
   uint64_t offset = 0;
   for (std::string& argument : arguments) {

@@ -4,6 +4,7 @@
 #include "base/clock.h"
 #include "programs/qemu/drives.h"
 #include "programs/qemu/pending_reboot.h"
+#include "programs/qemu/savable.h"
 #include "programs/qemu/state_collector.h"
 #include "programs/qemu/trailer.h"
 #include "programs/qemu/vm.h"
@@ -19,17 +20,9 @@ std::string Vm::find_blocker() {
   const bool crashed = has_panicked_ || state == "guest-panicked" || state == "watchdog" ||
                        state == "internal-error" || (is_dumped && status().crashed());
   change_status([&](Status& status) { status.set_crashed(crashed); });
-  const Json migration = qmp_.call("query-migrate").value_or(nullptr);
-  if (const std::string reason = text_at(migration, "/blocked-reasons/0"); !reason.empty()) {
-    return "QEMU can't save the VM: " + reason;
-  }
-  if (!is_all_ram_in_image(qmp_, identity_.shape.pages)) {
-    return "a DIMM was plugged in or taken out since it came under Ferry";
-  }
-  // A job runs on while QEMU has given its disk up, and then skips what it should have copied.
-  if (drives::has_block_job(qmp_)) return "a block job is at work on one of its disks";
-  // QEMU would save it as if it were awake, or merely paused.
-  if (state == "suspended") return "it is asleep: wake it with `virsh dompmwakeup`";
+  const Result<> savable = check_savable(qmp_, state, identity_.shape.pages);
+  if (!savable && qmp_.order("query-status")) return savable.error();  // else conclude() says why
+  if (!are_all_backends_in_image(qmp_)) return kHasOtherDimms;
   if (crashed) return "it has crashed: see `virsh domstate --reason`";
   // QEMU ends if it is asked to give up a disk that it does not have, and takes them only to run.
   if (may_lack_disks_) {

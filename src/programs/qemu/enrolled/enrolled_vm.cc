@@ -48,7 +48,8 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
       qemu_(std::move(ram), monitor),
       notes_(notes),
       silence_(domain.finder()),
-      life_(monitor, notes_, status_file_of(domain.host().libvirt, identity.vm.value)),
+      life_(monitor, notes_, identity.shape.pages,
+            status_file_of(domain.host().libvirt, identity.vm.value)),
       record_(std::move(record), identity.shape.vcpus),
       clock_(domain.finder(), /*incoming=*/false) {
   monitor_.set_on_event([this](const Json& event) { life_.on_event(event); });

@@ -9,9 +9,12 @@
 #include <sys/syscall.h>
 #include <sys/un.h>
 
+#include <sstream>
+
 #include "base/files.h"
 #include "base/units.h"
 #include "io/memory/shared_file.h"
+#include "programs/qemu/backends.h"
 #include "programs/qemu/enrolled/blocks.h"
 #include "programs/qemu/process.h"
 
@@ -26,6 +29,13 @@ uint64_t number_in_status(int64_t thread, const std::string& label) {
   const std::string status = read_file(fmt::format("/proc/{}/status", thread)).value_or("");
   const size_t at = status.find("\n" + label + ":");
   return at == std::string::npos ? 0 : std::strtoull(&status[at + label.size() + 2], nullptr, 10);
+}
+
+std::vector<std::string> arguments_of(pid_t pid) {
+  std::istringstream all(read_file(fmt::format("/proc/{}/cmdline", pid)).value_or(""));
+  std::vector<std::string> arguments;
+  for (std::string each; std::getline(all, each, '\0');) arguments.push_back(each);
+  return arguments;
 }
 
 // Only QEMU's user may list its descriptors, so this tries each number. It gives -1 for none.
@@ -74,6 +84,7 @@ Result<memory::ForeignLayout> ForeignQemu::enrol(Qmp& monitor, uint64_t pages,
   if (find_descriptor(pid, pidfd.get(), leads_to_lock_manager) >= 0) {
     return fail("a lock manager has its leases: enrol it by `virsh migrate`");
   }
+  if (const Result<> fit = check_node_sizes(arguments_of(pid)); !fit) return fail(fit.error());
   const Result<Blocks> blocks = Blocks::find(monitor, pid, local_xml, Blocks::Check::kAll);
   if (!blocks) return fail(blocks.error());
   uint64_t bytes = 0;

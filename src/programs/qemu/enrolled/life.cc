@@ -2,10 +2,10 @@
 
 #include "base/clock.h"
 #include "programs/qemu/driver.h"
-#include "programs/qemu/drives.h"
 #include "programs/qemu/ending.h"
 #include "programs/qemu/enrolled/monitor.h"
 #include "programs/qemu/pending_reboot.h"
+#include "programs/qemu/savable.h"
 
 namespace ferry::qemu::enrolled {
 namespace {
@@ -16,8 +16,12 @@ constexpr Duration kTimeInFirmware = 2min;
 
 }  // namespace
 
-Life::Life(Qmp& monitor, Notes& notes, std::filesystem::path status_file)
-    : monitor_(monitor), notes_(notes), status_file_(std::move(status_file)), reset_at_(now()) {}
+Life::Life(Qmp& monitor, Notes& notes, uint64_t pages, std::filesystem::path status_file)
+    : monitor_(monitor),
+      notes_(notes),
+      pages_(pages),
+      status_file_(std::move(status_file)),
+      reset_at_(now()) {}
 
 void Life::on_event(const Json& event) {
   const std::string name = text_at(event, "/event");
@@ -66,15 +70,9 @@ Result<> Life::look() {
   if (std::exchange(state_, state) != state) state_since_ = now();
   std::ignore = monitor_.read_events();
   is_disturbed_ = false;
-  if (state_ == "suspended") return fail("it is asleep: wake it with `virsh dompmwakeup`");
+  if (Result<> savable = check_savable(monitor_, state_, pages_); !savable) return savable;
   // If its move were aborted, only running the VM would give QEMU its disks back.
   if (!runs()) return fail("it must run for its first move: see `virsh domstate --reason`");
-  const Result<Json> migration = monitor_.call("query-migrate");
-  if (!migration) return fail(migration.error());
-  if (const std::string reason = text_at(*migration, "/blocked-reasons/0"); !reason.empty()) {
-    return fail("QEMU can't save the VM: " + reason);
-  }
-  if (drives::has_block_job(monitor_)) return fail("a block job is at work on one of its disks");
   if (Result<> free = check_button(notes_.powers_off_by); !free) return free;
   if (now() < may_reboot_until_ ||
       (now() < may_reboot_again_until_ && may_have_heard_its_button())) {

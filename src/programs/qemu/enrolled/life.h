@@ -13,7 +13,7 @@ namespace ferry::qemu::enrolled {
 // asked of QEMU. They only prompt that question, and tell of what leaves no state behind.
 class Life {
  public:
-  Life(Qmp& monitor, Notes& notes, std::filesystem::path status_file);
+  Life(Qmp& monitor, Notes& notes, uint64_t pages, std::filesystem::path status_file);
 
   void on_event(const Json& event);
   bool is_look_due() const;
@@ -38,6 +38,7 @@ class Life {
 
   Qmp& monitor_;
   Notes& notes_;
+  const uint64_t pages_;
   const std::filesystem::path status_file_;
   std::string state_ = "running";  // QEMU's name for it
   Time state_since_;
