@@ -10,7 +10,7 @@ from tests.integration.rigs.agents import until
 from tests.integration.rigs.fleet import Fleet
 from tests.integration.rigs.programs import ROOT
 from tests.integration.rigs.real_vms import STORAGE, with_linux
-from tests.lab import sandbox
+from tests.lab import sandbox, system
 from tests.lab.linux import libvirt
 from tests.lab.linux.domain import domain_xml
 
@@ -62,6 +62,27 @@ def test_a_host_is_safe_only_while_its_libvirt_says_that_nothing_runs():
     assert ask().returncode == 5
     host.libvirt.start()
     until(lambda: ask().returncode == 0, "the host to be safe under a new libvirtd")
+
+
+@with_linux
+def test_by_default_a_host_without_libvirt_counts_a_qemu_in_any_network():
+    fleet = Fleet(start=False)
+    host = fleet.a
+    host.flags["count-vms"] = None  # the sandbox hides other tests' processes
+    system.mount("tmpfs", "/sys/module")  # and this hides the machine's users of KVM
+    fleet.start()
+    ask = lambda: fleet.ferry(f"host safe-to-reboot {host.name}")
+    fleet.must(f"evacuate {host.name}")
+    until(lambda: ask().returncode == 0, "the empty host to be safe")
+
+    words = "-accel tcg -m 32 -nodefaults -display none -S -qmp stdio".split()
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    qemu = subprocess.Popen([system.tool("qemu-system-x86_64"), *words], **pipes)
+    assert b"QMP" in qemu.stdout.readline()
+    assert not host.ask()["safe_to_reboot"] and ask().returncode == 5
+    until(lambda: f"qemu-system-x86_64[{qemu.pid}]" in ask().stdout, "the answer to name it")
+    qemu.kill()
+    until(lambda: ask().returncode == 0, "the host to be safe again")
 
 
 @with_linux

@@ -111,6 +111,16 @@ TEST_F(SparedCopy, ItsPostcopyEndsOnceAfterTheRunAndNotAtANewLibvirtdsFirstQuest
   EXPECT_EQ(status(), over);
 }
 
+TEST_F(SparedCopy, AnyCommandButAQueryMayHaveChangedADevice) {
+  for (const std::string command : {"balloon", "send-key", "inject-nmi", "human-monitor-command"}) {
+    obey_about_libvirt(Request::kForgetCommands, "");
+    libvirt_says(R"({"execute":"query-named-block-nodes"}{"execute":"qom-get"})");
+    EXPECT_EQ(obey_about_libvirt(Request::kFindOnlyQueries, ""), 0);
+    libvirt_says(R"({"execute":")" + command + R"("})");
+    EXPECT_NE(obey_about_libvirt(Request::kFindOnlyQueries, ""), 0);
+  }
+}
+
 TEST_F(SparedCopy, NoCommandThatCouldRunItReachesQemuBeforeTheLoad) {
   EXPECT_EQ(libvirt_says(R"({"execute":"cont"})"), R"({"execute":"con-"})");
   EXPECT_EQ(libvirt_says(R"({"execute":"human-monitor-command"})"),

@@ -1,0 +1,9 @@
+# libvirt-arrived-vm-stays-asleep: a VM that arrived and powered off while libvirtd was down was never ended
+
+**Fixed.** Found by an independent check of real VMs, by a model.
+
+**Cause.** A libvirtd that starts finishes a shutdown only for a domain that it has as running, and it still had the waiting copy's sleep.
+
+**Fix.** When libvirt is seen to have such a VM as asleep, it is told of a resume and a shutdown, and then ends or restarts the VM as usual. An enrolled VM that is given back gets the same events, which no test shows.
+
+**Test.** `arrived_vm_that_powers_off_stays_asleep`.

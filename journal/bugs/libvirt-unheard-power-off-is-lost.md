@@ -1,0 +1,9 @@
+# libvirt-unheard-power-off-is-lost: an enrolled VM that powered off while libvirtd was down was called lost
+
+**Fixed.** Found by an independent check of enrolled VMs, by a model.
+
+**Cause.** QEMU's event was lost, and libvirt's own reason, `shutdown`, was not believed, since a signal gives that reason too.
+
+**Fix.** It is believed for an enrolled VM if no event told of another cause. A QEMU that a signal ends does not wait for libvirtd to come back, so libvirt calls that a crash.
+
+**Test.** `enrolled_vm_that_powers_off_unheard_is_lost`.
