@@ -16,12 +16,13 @@ class HostDeletion : public Rig {
     run_for(9s);
     host->obey(orders);
     host->tick();
-    ASSERT_EQ(std::exchange(actions, {}), Actions{"ask to end"});
+    ASSERT_EQ(std::exchange(actions, {}), (Actions{"ask to end", "tombstone"}));
+    ASSERT_EQ(guest->saved_tombstone.id(), "");
     ASSERT_EQ(host->report().guests_size(), 1);
   }
 
   void expect_deleted() {
-    EXPECT_EQ(actions, (Actions{"kill", "erase"}));
+    EXPECT_EQ(actions, (Actions{"tombstone", "kill", "erase"}));
     EXPECT_EQ(host->report().guests_size(), 0);
     EXPECT_EQ(host->report().outcomes_size(), 0);
   }
