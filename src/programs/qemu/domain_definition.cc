@@ -245,9 +245,14 @@ Result<> Domain::save(const std::string& definition, bool autostart,
   return sync_to_disk({file, definitions_, definitions_.parent_path()});
 }
 
-// A full disk must not hold up an evacuation, and the destination has saved its own copy.
+// A full or hung disk must not hold up an evacuation, and the destination has saved its own copy.
 void Domain::save_definition(const std::string& definition) const {
-  std::ignore = save(definition, was_offered_with("autostart"), "xml");
+  constexpr Duration kPatienceForDisk = 1s;
+  if (saving_.valid() && saving_.wait_for(0s) != std::future_status::ready) return;
+  saving_ = libvirt::in_background([this, definition, autostart = was_offered_with("autostart")] {
+    std::ignore = save(definition, autostart, "xml");
+  });
+  saving_.wait_for(kPatienceForDisk);
 }
 
 Result<> Domain::undefine(const libvirt::Handle& domain, const std::string& definition) const {
