@@ -1,5 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { get } from "./api/client";
+import { type ApiError, get } from "./api/client";
 import { SILENCE_LIMIT_S, useAge, usePoll } from "./api/poll";
 import { setToken, takeTokenFromAddress, token } from "./api/token";
 import type { Status } from "./api/types";
@@ -12,6 +12,7 @@ import { GuestPage, HostPage, RackPage } from "./pages/places";
 import { SignIn } from "./pages/SignIn";
 import { Icon, Problem, toneOfState } from "./parts/basics";
 import { Header } from "./parts/Header";
+import { WithLosses } from "./parts/losses";
 import { link, type Route, useRoute } from "./route";
 
 function Page({ route, status, offline }: { route: Route; status: Status; offline: boolean }) {
@@ -38,11 +39,12 @@ function Page({ route, status, offline }: { route: Route; status: Status; offlin
   }
 }
 
-function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
+function SignedIn({ onSignOut }: { onSignOut: (refusal?: ApiError) => void }) {
   const route = useRoute();
   const { value: status, at, error } = usePoll("", () => get<Status>("/status"));
   const age = useAge(at);
-  const offline = !!error || age > SILENCE_LIMIT_S;
+  const refused = error?.status === 401;
+  const offline = !refused && (!!error || age > SILENCE_LIMIT_S);
   const isOverview = route.page === "" || (route.page === "jobs" && !!route.id);
   const worst = offline || isOverview ? undefined : status?.concerns[0];
   const cells = offline ? [] : (status?.cells ?? []);
@@ -50,7 +52,7 @@ function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
   const main = useRef<HTMLElement>(null);
 
   useEffect(() => {
-    if (error?.status === 401) onSignOut(true);
+    if (refused) onSignOut(error);
   }, [error]);
   useEffect(() => {
     scrollTo(0, 0);
@@ -60,12 +62,7 @@ function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
   const shown = status ? `What you see is ${duration(Math.ceil(age))} old. ` : "";
   return (
     <>
-      <Header
-        page={route.page}
-        status={status}
-        offline={offline}
-        onSignOut={() => onSignOut(false)}
-      />
+      <Header page={route.page} status={status} offline={offline} onSignOut={() => onSignOut()} />
       {offline && (
         <p class="banner grave">
           <Icon tone="grave" /> <b role="alert">Lost the controller.</b> {shown}Still trying; any
@@ -85,7 +82,11 @@ function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
         </p>
       )}
       <main ref={main} tabIndex={-1} class={offline ? "stack stale" : "stack"}>
-        {status && <Page route={route} status={status} offline={offline} />}
+        {status && (
+          <WithLosses status={status}>
+            <Page route={route} status={status} offline={offline} />
+          </WithLosses>
+        )}
       </main>
     </>
   );
@@ -93,19 +94,19 @@ function SignedIn({ onSignOut }: { onSignOut: (refused: boolean) => void }) {
 
 export function App() {
   const [secret, setSecret] = useState(token);
-  const [refused, setRefused] = useState(false);
-  function use(next: string | null, wasRefused = false) {
+  const [refusal, setRefusal] = useState<ApiError>();
+  function use(next: string | null, why?: ApiError) {
     setToken(next);
     setSecret(next);
-    setRefused(wasRefused);
+    setRefusal(why);
   }
   useEffect(
     () => addEventListener("hashchange", () => takeTokenFromAddress() && location.reload()),
     [],
   );
   return secret ? (
-    <SignedIn onSignOut={(refused) => use(null, refused)} />
+    <SignedIn onSignOut={(why) => use(null, why)} />
   ) : (
-    <SignIn refused={refused} onToken={use} />
+    <SignIn refusal={refusal} onToken={use} />
   );
 }

@@ -3,6 +3,8 @@ import { resolve } from "node:path";
 import { promisify } from "node:util";
 
 export const ROOT = resolve(__dirname, "../..");
+export const CHROMIUM = { executablePath: "/usr/bin/chromium" };
+export const PATIENCE_MS = 90_000;
 
 /** Runs a command of tests/lab/README.md on this test's own lab, and returns what it printed. */
 export async function lab(...words: string[]) {

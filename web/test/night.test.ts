@@ -5,9 +5,7 @@ import { readFileSync } from "node:fs";
 import { dirname } from "node:path";
 import { type Browser, chromium, type Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, describe, expect, test } from "vitest";
-import { lab, ROOT } from "./lab";
-
-const PATIENCE_MS = 90_000;
+import { CHROMIUM, lab, PATIENCE_MS, ROOT } from "./lab";
 
 let browser: Browser;
 let page: Page;
@@ -39,7 +37,8 @@ const says = (words: RegExp) =>
 
 const jobIs = (state: string) => page.locator("h2 .state", { hasText: state }).waitFor();
 
-const press = (name: string) => page.getByRole("button", { name, exact: true }).press("Enter");
+const press = (name: string) =>
+  page.getByRole("button", { name, exact: true, disabled: false }).press("Enter");
 
 const fact = (name: string, value: RegExp) =>
   page.locator(".facts div", { hasText: name }).locator("dd", { hasText: value }).waitFor();
@@ -57,7 +56,7 @@ beforeAll(async () => {
     `${dirname(told.match(/FERRY_CONFIG=(\S+)/)![1])}/read-only.token`,
     "utf8",
   );
-  browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
+  browser = await chromium.launch(CHROMIUM);
   page = await openTab(address);
 }, 2 * PATIENCE_MS);
 
@@ -98,6 +97,7 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
     let asked: unknown;
     await page.route("**/v1/jobs", (route) => {
       if (route.request().method() !== "POST") return route.continue();
+      if (route.request().postDataJSON().dry_run) return route.continue();
       asked = route.request().postDataJSON();
       return route.fulfill({ status: 409, json: { error: "held back by the test" } });
     });

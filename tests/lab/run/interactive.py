@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tests.lab import sandbox
+from tests.lab import sandbox, system
 from tests.lab.background import BackgroundWork
 from tests.lab.errors import LabError
 from tests.lab.fleet import credentials, targets
@@ -122,6 +122,7 @@ class InteractiveFleet:
         self._bmc.firmware = plan.scenario.firmware
         self._bmc.level = self._level_asked_for
         self._bmc.serve_patch_command()
+        self._make_operators_token()
         fleet.start()
         fleet.create(plan.guests)
         for machine in fleet.machines.values():
@@ -139,6 +140,11 @@ class InteractiveFleet:
         rolls = [job for job in jobs["items"] if job["kind"] == "rolling"]
         newest = max(rolls, key=lambda job: job["created_at"], default={"request": {}})
         return newest["request"].get("patch_level") or PATCH_LEVEL
+
+    def _make_operators_token(self):
+        words = ["keys", "token", credentials.FOLDER, "operator", "--role", "operator"]
+        secret = system.run(system.program("ferry"), *words)
+        self._folder.joinpath("operator.token").write_text(secret)
 
     def _start_relays(self, listeners):
         """The CLI's configuration is the fleet's own, with the addresses of the relays."""

@@ -4,6 +4,8 @@ import type { Listing, Page } from "./types";
 const PATIENCE_MS = 8000;
 const MOST_CONNECTIONS = 6; // that a browser keeps to one server
 const SUPERSEDED = "a later request has taken its place";
+export const MISTYPED_TOKEN =
+  "That is not a token: it has a character such as a curly quote or an invisible space.";
 
 export class ApiError extends Error {
   /** `status` is 0 if nothing answered. */
@@ -27,6 +29,8 @@ export class ApiError extends Error {
 }
 
 async function request<Answer>(path: string, init: RequestInit): Promise<Answer> {
+  // No header can carry such a token, and fetch would fail just as it does in an outage.
+  if (/[^ -~]/.test(token() ?? "")) throw new ApiError(401, MISTYPED_TOKEN);
   let response: Response, answer;
   try {
     response = await fetch(`/v1${path}`, {

@@ -148,6 +148,10 @@ export interface JobRequest {
   vm?: string;
   destination?: string;
   hosts?: string[];
+  selector?: string;
+  destination_selector?: string;
+  urgent?: boolean;
+  over_fallback?: boolean;
   mode?: "postcopy" | "hybrid";
   max_in_flight?: number;
   max_per_host?: number;
@@ -155,6 +159,7 @@ export interface JobRequest {
   max_hosts_down_per_rack?: number;
   max_per_rack?: number;
   max_failed_hosts?: number;
+  canary_hosts?: number;
   soak_s?: number;
   patch_deadline_s?: number;
   not_before?: number;
@@ -220,6 +225,7 @@ export interface FleetEvent {
   message: string;
   host?: string;
   vm?: string;
+  vm_uid?: string;
   job?: string;
   migration?: string;
   epoch?: number;

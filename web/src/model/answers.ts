@@ -4,9 +4,16 @@ import type { Polled } from "../api/poll";
 import type { Host, Listing } from "../api/types";
 import { sentence } from "./format";
 
+const cellsLeftOutOf = (value: unknown) =>
+  (value as Partial<Listing<unknown>> | undefined)?.leftOut ?? [];
+
+/** An empty list that lacks a cell does not show that there are none. */
+export const isUnknown = (value: unknown) =>
+  Array.isArray(value) && value.length === 0 && cellsLeftOutOf(value).length > 0;
+
 /** What the reader must know about an answer that is shown; empty if it is whole and current. */
 export function caveatOf({ value, error, isOld }: Polled<unknown>) {
-  const cells = (value as Partial<Listing<unknown>> | undefined)?.leftOut ?? [];
+  const cells = cellsLeftOutOf(value);
   const leftOut = `${cells.length > 1 ? "cells" : "cell"} ${cells.join(", ")}`;
   return [
     isOld && "This may be out of date.",
@@ -27,8 +34,14 @@ const unvouched = (host: Host): Host => ({
 export const doubted = (polled: Polled<Host>) =>
   polled.isOld && polled.value ? { ...polled, value: unvouched(polled.value) } : polled;
 
-export function doubtedAll(polled: Polled<Listing<Host>>) {
-  const { value, isOld } = polled;
-  if (!isOld || !value) return polled;
-  return { ...polled, value: Object.assign(value.map(unvouched), { leftOut: value.leftOut }) };
+function withItems<Item>(polled: Polled<Listing<Item>>, change: (items: Item[]) => Item[]) {
+  const { value } = polled;
+  if (!value) return polled;
+  return { ...polled, value: Object.assign(change(value), { leftOut: value.leftOut }) };
 }
+
+export const only = <Item>(polled: Polled<Listing<Item>>, isWanted: (item: Item) => boolean) =>
+  withItems(polled, (items) => items.filter(isWanted));
+
+export const doubtedAll = (polled: Polled<Listing<Host>>) =>
+  polled.isOld ? withItems(polled, (hosts) => hosts.map(unvouched)) : polled;

@@ -11,9 +11,13 @@ export function some(names: string[], most = 3) {
   return names.slice(0, most).join(", ") + (rest > 0 ? ` and ${number(rest)} more` : "");
 }
 
-/** Capitalises the first word, unless it looks like a name such as r0h1. */
-export const sentence = (text: string) =>
-  text.replace(/^[a-z](?=[a-z']*( |$))/, (letter) => letter.toUpperCase());
+export const capitalised = (text: string) => text.charAt(0).toUpperCase() + text.slice(1);
+
+const OPENING_WORD =
+  /^(an|every|it|its|no|that|the|their|there|they|this|(cell|host|job|rack)(?= \S+ (is|has) )) /;
+
+/** The controller's words often begin with a name, such as db, which must keep its case. */
+export const sentence = (text: string) => (OPENING_WORD.test(text) ? capitalised(text) : text);
 
 export const words = (state: string) => state.replaceAll("_", " ");
 
@@ -70,5 +74,6 @@ export function moment(unixS: number) {
 
 export function jobTitle({ kind, request }: Job) {
   if (kind === "migrate") return `Move ${request.vm}`;
-  return `${kind === "rolling" ? "Roll through" : "Evacuate"} ${some(request.hosts ?? [])}`;
+  const hosts = some(request.hosts ?? []) + (request.selector ? ` with ${request.selector}` : "");
+  return `${kind === "rolling" ? "Roll through" : "Evacuate"} ${hosts}`;
 }

@@ -1,6 +1,6 @@
 import { get } from "../api/client";
 import { usePoll } from "../api/poll";
-import type { FleetEvent, Migration } from "../api/types";
+import type { FleetEvent, Migration, Vm } from "../api/types";
 import {
   bytes,
   count,
@@ -12,10 +12,12 @@ import {
   sentence,
   some,
   stall,
+  words,
 } from "../model/format";
 import { isPaused } from "../model/progress";
 import { Facts, HostLink, Loaded, Panel, State, toneOfState } from "../parts/basics";
 import { arrived, isInPreCopy, stateOf } from "../parts/listings";
+import { Loss, useLoss } from "../parts/losses";
 import { Table } from "../parts/Table";
 import { link } from "../route";
 
@@ -45,10 +47,13 @@ function storyOf(m: Migration) {
       "The hosts have found each other again, and are agreeing on which pages are missing.",
     completed: `Every page reached ${destination}, and ${source} is no longer needed.`,
     ran_twice: `Every page reached ${destination}, but ${vm} was also resumed on ${source}. Check its disks.`,
-    aborted: `The move was given up, and ${vm} stayed on ${source}.`,
+    aborted: `The move was given up, and ${vm} never ran on ${destination}.`,
     lost: `${vm} is lost. It will never run on guessed memory.`,
   }[m.state];
 }
+
+const lossOf = ({ id, state, reason }: Vm) =>
+  `${id} is ${words(state)}${reason ? `: ${reason}` : ""}.`;
 
 function PageMap({ migration }: { migration: Migration }) {
   const { page_map = [], missing_ranges = [], state, memory_mib } = migration;
@@ -126,6 +131,7 @@ function Timeline({ migration, now }: { migration: Migration; now: number }) {
 
 export function MigrationPage({ id, now }: { id: string; now: number }) {
   const polled = usePoll(id, () => get<Migration>(`/migrations/${id}`), 400);
+  const lost = useLoss(polled.value?.vm_uid);
   return (
     <Loaded from={polled}>
       {(m) => (
@@ -135,7 +141,7 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
               <>
                 <a href={link(`guests/${m.vm_uid ?? m.vm}`)}>{m.vm}</a> from{" "}
                 <HostLink id={m.source} /> to <HostLink id={m.destination} />{" "}
-                <State is={stateOf(m)} />
+                <State is={stateOf(m)} /> <Loss uid={m.vm_uid} beside={stateOf(m)} />
               </>
             }
             aside={
@@ -145,6 +151,7 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
               </>
             }
           >
+            {lost && m.state !== "lost" && <p class="story">{lossOf(lost)}</p>}
             <p class="story">
               {storyOf(m)} {m.reason && `${sentence(m.reason)}.`}
             </p>

@@ -1,18 +1,43 @@
 import { useState } from "preact/hooks";
 import { type ApiError, post } from "../api/client";
+import { useAge } from "../api/poll";
 import type { Job, JobRequest, Plan } from "../api/types";
-import { bytes, count, mebibytes, sentence } from "../model/format";
+import { bytes, count, duration, mebibytes, sentence } from "../model/format";
+import { Action } from "../parts/Action";
 import { Icon, Panel, Problem } from "../parts/basics";
 import { WaitingTable } from "../parts/listings";
 import { Table } from "../parts/Table";
 import { link } from "../route";
 
+// A busy fleet's plan differs each time, so one that Start has just made is not checked again.
+const TIME_TO_READ_MS = 30_000;
+
 interface DryRun {
   request: JobRequest;
   plan: Plan;
+  /** When it was made, by `performance.now()`. */
+  at: number;
+  /** How often the form had been edited by then. */
+  edits: number;
   /** Pressing Start again after a time-out must not make a second job. */
   key: string;
+  isRemade?: boolean;
+  /** Its job may exist, and would then spoil another dry run. */
+  mayHaveStarted?: boolean;
 }
+
+async function planFor(request: JobRequest) {
+  const plan = await post<Plan>("/jobs", { ...request, dry_run: true });
+  return { plan, at: performance.now() };
+}
+
+/** Which guests would move, and which could not. The job chooses their destinations afresh. */
+const gistOf = ({ fits, moves, unplaced }: Plan) =>
+  JSON.stringify([
+    fits,
+    moves.map(({ vm, source }) => `${vm} ${source}`).sort(),
+    unplaced.map(({ vm, host }) => `${vm} ${host}`).sort(),
+  ]);
 
 function requestOf(form: HTMLFormElement) {
   const request: Record<string, unknown> = {};
@@ -41,7 +66,8 @@ function Field(props: { label: string; name: string; hint: string; required?: bo
   );
 }
 
-function PlanView({ plan }: { plan: Plan }) {
+function PlanView({ plan, at }: { plan: Plan; at: number }) {
+  const age = useAge(at);
   const { fits, moves, unplaced, bytes_total } = plan;
   const guests = unplaced.filter(({ vm }) => vm !== "*").length;
   const trouble =
@@ -54,6 +80,7 @@ function PlanView({ plan }: { plan: Plan }) {
         <Icon tone={fits ? "good" : "grave"} /> {fits ? "Everything fits" : trouble}:{" "}
         {count(moves.length, "move")}, up to {bytes(bytes_total)}.
       </p>
+      <small>This plan is {duration(Math.floor(age))} old.</small>
       {unplaced.length > 0 && <WaitingTable waiting={unplaced} />}
       <Table
         rows={moves}
@@ -74,7 +101,7 @@ function PlanView({ plan }: { plan: Plan }) {
 export function NewJob({ mayChange }: { mayChange: boolean }) {
   const [kind, setKind] = useState("evacuate");
   const [edits, setEdits] = useState(0);
-  const [tried, setTried] = useState<DryRun & { edits: number }>();
+  const [tried, setTried] = useState<DryRun>();
   const [problem, setProblem] = useState("");
   // Only the request that was tried can be started, so any edit calls for a new dry run.
   const dryRun = tried?.edits === edits ? tried : undefined;
@@ -85,20 +112,38 @@ export function NewJob({ mayChange }: { mayChange: boolean }) {
     setProblem("");
     setTried(undefined);
     try {
-      const plan = await post<Plan>("/jobs", { ...request, dry_run: true });
-      setTried({ request, plan, edits, key: crypto.getRandomValues(new Uint32Array(4)).join("-") });
+      const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+      setTried({ request, edits, key, ...(await planFor(request)) });
     } catch (error) {
       setProblem(`${sentence((error as ApiError).message)}.`);
     }
   }
 
-  async function start({ request, plan, key }: DryRun) {
+  /** Makes the plan again, and shows the new one if it differs. */
+  async function stillHolds(seen: DryRun) {
+    if (seen.isRemade && performance.now() - seen.at < TIME_TO_READ_MS) return true;
+    try {
+      const fresh = await planFor(seen.request);
+      if (gistOf(fresh.plan) === gistOf(seen.plan)) return true;
+      setTried({ ...seen, ...fresh, isRemade: true });
+      setProblem("Nothing was started, because the plan has changed. This is the new one.");
+    } catch (error) {
+      setProblem(`Nothing was started: ${(error as ApiError).message}.`);
+    }
+    return false;
+  }
+
+  async function start(seen: DryRun) {
+    const { request, plan, key } = seen;
+    setProblem("");
+    if (!seen.mayHaveStarted && !(await stillHolds(seen))) return;
     try {
       const asked = plan.fits ? request : { ...request, must_fit: false };
       const job = await post<Job>("/jobs", asked, { "Idempotency-Key": key });
       location.hash = link(`jobs/${job.id}`);
     } catch (error) {
       const { message, unsure } = error as ApiError;
+      if (unsure) setTried((now) => (now === seen ? { ...seen, mayHaveStarted: true } : now));
       setProblem(
         `${sentence(message)}.${unsure ? " It may have started; pressing again is safe." : ""}`,
       );
@@ -155,9 +200,13 @@ export function NewJob({ mayChange }: { mayChange: boolean }) {
         aside={
           dryRun &&
           (mayChange ? (
-            <button class={dryRun.plan.fits ? "primary" : "danger"} onClick={() => start(dryRun)}>
+            <Action
+              key={dryRun.at}
+              class={dryRun.plan.fits ? "primary" : "danger"}
+              act={() => start(dryRun)}
+            >
               {dryRun.plan.fits ? "Start" : "Start all the same"}
-            </button>
+            </Action>
           ) : (
             "Starting it takes an operator's token."
           ))
@@ -165,7 +214,7 @@ export function NewJob({ mayChange }: { mayChange: boolean }) {
       >
         {problem && <Problem>{problem}</Problem>}
         {dryRun ? (
-          <PlanView plan={dryRun.plan} />
+          <PlanView plan={dryRun.plan} at={dryRun.at} />
         ) : (
           <p class="empty">A dry run shows what would move where, and changes nothing.</p>
         )}

@@ -1,3 +1,4 @@
+import { useRef } from "preact/hooks";
 import { get, getAll, getItems } from "../api/client";
 import { usePoll } from "../api/poll";
 import type { FleetEvent, Host, Job, Migration, Status } from "../api/types";
@@ -9,6 +10,7 @@ import { Concerns } from "../parts/Concerns";
 import { FleetMap, HostLegend } from "../parts/FleetMap";
 import { JobPanel } from "../parts/JobPanel";
 import { MigrationTable, WaitingTable } from "../parts/listings";
+import { Loss } from "../parts/losses";
 import { link } from "../route";
 
 const MOST_EVENTS = 18;
@@ -23,9 +25,9 @@ function Lately({ lines }: { lines: number }) {
         {events.value
           ?.toReversed()
           .slice(0, lines)
-          .map(({ id, time, message }) => (
+          .map(({ id, time, message, state, vm_uid }) => (
             <li key={id} title={message}>
-              <small>{moment(time)}</small> {message}
+              <small>{moment(time)}</small> <Loss uid={vm_uid} beside={state} /> {message}
             </li>
           ))}
       </ul>
@@ -33,7 +35,16 @@ function Lately({ lines }: { lines: number }) {
   );
 }
 
-/** Shows the job that is named; or else the newest that still runs, or else the newest. */
+/** The job that is named, or else the newest under way. That one keeps its place until it ends. */
+function useShownJob(all: Job[], active: Job[], named?: string) {
+  const shown = useRef<string>();
+  const job = named
+    ? all.find(({ id }) => id === named)
+    : (active.find(({ id }) => id === shown.current) ?? active.at(-1) ?? all.at(-1));
+  shown.current = job?.id ?? shown.current;
+  return job;
+}
+
 export function Overview({
   status,
   offline,
@@ -51,7 +62,7 @@ export function Overview({
 
   const all = jobs.value ?? [];
   const active = all.filter((job) => !hasEnded(job));
-  const job = jobId ? all.find(({ id }) => id === jobId) : (active.at(-1) ?? all.at(-1));
+  const job = useShownJob(all, active, jobId);
   const waits = job && !hasEnded(job) && job.vms.waiting > 0 ? job.id : "";
   const waiting =
     usePoll(
@@ -70,7 +81,8 @@ export function Overview({
   return (
     <>
       <Concerns status={status} offline={offline} />
-      {active.some((other) => other !== job) && (
+      {/* It is there for one job too, so that a second does not push the buttons down. */}
+      {active.length > 0 && (
         <nav class="choices" aria-label="Jobs under way">
           {active.map((other) => (
             <a key={other.id} href={link(`jobs/${other.id}`)} aria-current={other === job}>

@@ -1,10 +1,11 @@
+import { type ApiError, MISTYPED_TOKEN } from "../api/client";
 import { Panel, Problem } from "../parts/basics";
 
 export function SignIn({
-  refused,
+  refusal,
   onToken,
 }: {
-  refused: boolean;
+  refusal?: ApiError;
   onToken: (secret: string) => void;
 }) {
   function submit(event: SubmitEvent) {
@@ -21,7 +22,13 @@ export function SignIn({
         }
       >
         <form class="stack" onSubmit={submit}>
-          {refused && <Problem>The controller does not know that token.</Problem>}
+          {refusal && (
+            <Problem>
+              {refusal.message === MISTYPED_TOKEN
+                ? MISTYPED_TOKEN
+                : "The controller does not know that token."}
+            </Problem>
+          )}
           <label>
             Token
             <input name="token" type="password" required ref={(input) => input?.focus()} />

@@ -1,12 +1,12 @@
 import { getAll, getItems } from "../api/client";
 import { usePoll } from "../api/poll";
 import type { FleetEvent, Host, Job, Migration, Vm } from "../api/types";
-import { doubtedAll } from "../model/answers";
+import { doubtedAll, only } from "../model/answers";
 import { progressOf } from "../model/progress";
 import { duration, jobTitle, mebibytes, moment, number, percent, words } from "../model/format";
 import { byName } from "../model/lists";
 import { Bar, Choices, HostLink, Loaded, Panel, State, toneOfState } from "../parts/basics";
-import { lookOf, LOOKS } from "../parts/FleetMap";
+import { countsAs, lookOf, LOOKS } from "../parts/FleetMap";
 import { EventTable, GuestTable, MigrationTable } from "../parts/listings";
 import { Table } from "../parts/Table";
 import { link } from "../route";
@@ -89,13 +89,13 @@ export function GuestList({ query }: Props) {
 
 export function HostList({ query }: Props) {
   const hosts = doubtedAll(usePoll("", () => getAll<Host>("/hosts", { partial: "true" })));
-  const wanted = (host: Host) => !query.state || lookOf(host) === query.state;
+  const wanted = (host: Host) => !query.state || countsAs(host, query.state);
   return (
     <Panel title="Hosts" aside={<Choices page="hosts" query={query} name="state" values={LOOKS} />}>
-      <Loaded from={hosts}>
+      <Loaded from={only(hosts, wanted)}>
         {(hosts) => (
           <Table
-            rows={hosts.filter(wanted).sort((a, b) => byName(a.id, b.id))}
+            rows={hosts.toSorted((a, b) => byName(a.id, b.id))}
             keyOf={({ id }) => id}
             empty={query.state ? `No host is ${words(query.state)}.` : "No agent has reported yet."}
             columns={{

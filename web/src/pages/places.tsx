@@ -3,7 +3,7 @@
 import { get, getAll, getItems } from "../api/client";
 import { usePoll } from "../api/poll";
 import type { FleetEvent, Host, Migration, Vm } from "../api/types";
-import { doubted, doubtedAll } from "../model/answers";
+import { doubted, doubtedAll, only } from "../model/answers";
 import { mebibytes, sentence } from "../model/format";
 import { Facts, HostLink, Loaded, Panel, State } from "../parts/basics";
 import { HostLegend, HostTiles } from "../parts/FleetMap";
@@ -27,15 +27,15 @@ export function RackPage({ id }: { id: string }) {
         </Loaded>
       </Panel>
       <Panel title="In flight, from it or to it">
-        <Loaded from={moving}>
-          {(all) => <MigrationTable migrations={all.filter(touches)} />}
-        </Loaded>
+        <Loaded from={only(moving, touches)}>{(all) => <MigrationTable migrations={all} />}</Loaded>
       </Panel>
     </>
   );
 }
 
-function Past({ of }: { of: { host: string } | { vm: string } }) {
+/** With `uid`, it leaves out the other guests that have had the same name. */
+function Past({ of, uid }: { of: { host: string } | { vm: string }; uid?: string }) {
+  const isOurs = ({ vm_uid }: Migration | FleetEvent) => !uid || !vm_uid || vm_uid === uid;
   const query = `${new URLSearchParams(of)}`;
   const migrations = usePoll(query, () =>
     getAll<Migration>("/migrations", { ...of, partial: "true" }),
@@ -44,10 +44,12 @@ function Past({ of }: { of: { host: string } | { vm: string } }) {
   return (
     <>
       <Panel title="Migrations">
-        <Loaded from={migrations}>{(all) => <MigrationTable migrations={all} first={15} />}</Loaded>
+        <Loaded from={only<Migration>(migrations, isOurs)}>
+          {(all) => <MigrationTable migrations={all} first={15} />}
+        </Loaded>
       </Panel>
       <Panel title="Events">
-        <Loaded from={events}>{(all) => <EventTable events={all} />}</Loaded>
+        <Loaded from={events}>{(all) => <EventTable events={all.filter(isOurs)} />}</Loaded>
       </Panel>
     </>
   );
@@ -129,7 +131,7 @@ export function GuestPage({ id }: { id: string }) {
               }}
             />
           </Panel>
-          <Past of={{ vm: id }} />
+          <Past of={{ vm: id }} uid={vm.uid} />
         </>
       )}
     </Loaded>

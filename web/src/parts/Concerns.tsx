@@ -57,14 +57,16 @@ const Share = ({ part, of }: { part: number; of: number }) => (
   </>
 );
 
-function Counts({ hosts, vms, cells }: Status) {
+function Counts({ hosts, vms, migrations, cells }: Status) {
   const { running = 0, migrating = 0, unknown = 0, lost = 0 } = vms;
   const { unreachable = 0, dead = 0 } = hosts;
+  const { handover = 0, paused = 0, reconciling = 0 } = migrations;
+  const runningInMoves = Math.max(migrating - handover - paused - reconciling, 0);
   const led = cells.filter((cell) => cell.available).length;
   return (
     <Facts
       of={{
-        "Guests running": <Share part={running} of={vms.total} />,
+        "Guests running": <Share part={running + runningInMoves} of={vms.total} />,
         "In a move": number(migrating),
         "Out of sight": number(unknown),
         Lost: lost > 0 || led === cells.length ? number(lost) : "?",

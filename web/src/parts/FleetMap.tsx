@@ -12,10 +12,10 @@ const sideFor = (hosts: number) => (hosts <= 600 ? 20 : hosts <= 2400 ? 12 : 8);
 
 export const LOOKS = [
   "in_service",
+  "patched",
   "draining",
   "safe_to_reboot",
   "patching",
-  "patched",
   "cordoned",
   "unreachable",
   "quarantined",
@@ -25,26 +25,29 @@ export const LOOKS = [
 export const lookOf = (host: Host) =>
   host.patched && host.state === "in_service" ? "patched" : host.state;
 
+/** A patched host is in service too. */
+export const countsAs = (host: Host, look: string) => host.state === look || lookOf(host) === look;
+
 const inOrder = (hosts: Host[]) => hosts.toSorted((a, b) => byName(a.id, b.id));
 
 function groupsInOrder(hosts: Host[], key: "cell" | "rack") {
   return [...groupBy(hosts, (host) => host[key])].sort(([a], [b]) => byName(a, b));
 }
 
-function tally(hosts: Host[]) {
-  const groups = groupBy(hosts, lookOf);
-  return LOOKS.filter((look) => groups.has(look)).map(
-    (look) => [look, groups.get(look)!.length] as const,
-  );
-}
+const tally = (hosts: Host[]) =>
+  LOOKS.map((look) => ({
+    look,
+    size: hosts.filter((host) => countsAs(host, look)).length,
+    text: look === "patched" ? "of them patched" : words(look),
+  })).filter(({ size }) => size > 0);
 
 export const HostLegend = ({ hosts }: { hosts: Host[] }) => (
   <ul class="legend">
-    {tally(hosts).map(([look, size]) => (
+    {tally(hosts).map(({ look, size, text }) => (
       <li key={look}>
         <i class={`host ${look}`} />
         <a href={link("hosts", { state: look })}>
-          <b>{number(size)}</b> {words(look)}
+          <b>{number(size)}</b> {text}
         </a>
       </li>
     ))}
@@ -80,7 +83,7 @@ function Rack({ name, hosts, paused }: { name: string; hosts: Host[]; paused: nu
   // Few racks change between two polls, so skip sorting and redrawing the others.
   const looks = hosts.map((host) => host.id + lookOf(host)).join();
   return useMemo(() => {
-    const told = tally(hosts).map(([look, size]) => `${size} ${words(look)}`);
+    const told = tally(hosts).map(({ size, text }) => `${size} ${text}`);
     if (paused > 0) told.push(`${count(paused, "migration")} paused`);
     return (
       <a

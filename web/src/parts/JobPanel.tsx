@@ -1,9 +1,9 @@
-import { useRef, useState } from "preact/hooks";
-import { type ApiError, post } from "../api/client";
 import type { Job } from "../api/types";
 import { hasEnded, progressOf } from "../model/progress";
 import {
   bytes,
+  capitalised,
+  count,
   duration,
   jobTitle,
   moment,
@@ -15,56 +15,31 @@ import {
   stall,
 } from "../model/format";
 import { link } from "../route";
-import { Facts, Icon, Panel, Problem, State } from "./basics";
+import { Facts, Icon, Panel, State } from "./basics";
 import { JobCharts } from "./JobCharts";
-
-function Controls({ job, onProblem }: { job: Job; onProblem: (text: string) => void }) {
-  const dialog = useRef<HTMLDialogElement>(null);
-  async function steer(verb: string) {
-    onProblem("");
-    try {
-      await post(`/jobs/${job.id}/${verb}`);
-    } catch (caught) {
-      const error = caught as ApiError;
-      onProblem(`${sentence(error.message)}. ${error.upshot(verb)}`);
-    }
-  }
-  const verb = job.state === "running" ? "pause" : "resume";
-  return (
-    <>
-      <button onClick={() => steer(verb)}>{sentence(verb)}</button>
-      <button onClick={() => dialog.current!.showModal()}>Cancel…</button>
-      <dialog ref={dialog} aria-label="Cancel this job?">
-        <form method="dialog" class="stack">
-          <h2>Cancel “{jobTitle(job)}”?</h2>
-          <p>Moves past their handover will finish. Other guests stay where they are.</p>
-          <div class="buttons">
-            <button autofocus>Keep it running</button>
-            <button class="danger" onClick={() => steer("cancel")}>
-              Cancel the job
-            </button>
-          </div>
-        </form>
-      </dialog>
-    </>
-  );
-}
+import { Controls, Failures, isSteerable, useChanges } from "./JobControls";
 
 function canaryText({ state, hosts = [], ahead = [], soak_left_s }: NonNullable<Job["canary"]>) {
-  const doing = {
-    waiting: "is in another cell",
-    patching: "is being patched",
-    loading: "is being given guests",
-    soaking: `soaks for ${duration(soak_left_s)} more`,
-    passed: "has passed",
-  };
   const named = hosts.filter((host) => !ahead.includes(host));
-  return `The canary ${named.length > 0 ? `${some(named)} ` : ""}${doing[state]}`;
+  const [canary, is] = named.length > 1 ? ["canaries", "are"] : ["canary", "is"];
+  const doing = {
+    waiting: "in another cell",
+    patching: "being patched",
+    loading: "being given guests",
+    soaking: `soaking for ${duration(soak_left_s)} more`,
+    passed: "proven",
+  };
+  return `The ${canary} ${named.length > 0 ? `${some(named)} ` : ""}${is} ${doing[state]}`;
 }
 
 function termsOf({ request: asked }: Job) {
   const most = (limit: number | undefined, what: string) => limit && `at most ${limit} ${what}`;
   return [
+    asked.urgent && "urgent",
+    asked.mode && (asked.mode === "hybrid" ? "in hybrid mode" : "by pure post-copy"),
+    asked.destination && `to ${asked.destination}`,
+    asked.destination_selector && `to hosts with ${asked.destination_selector}`,
+    asked.over_fallback && "even over the fallback network",
     asked.patch_level && `to level ${asked.patch_level}`,
     asked.not_before && `from ${moment(asked.not_before)}`,
     asked.not_after && `until ${moment(asked.not_after)}`,
@@ -75,6 +50,10 @@ function termsOf({ request: asked }: Job) {
     most(asked.max_hosts_down_per_rack, "down in each rack"),
     most(Math.max(asked.max_failed_hosts ?? 0, 0), "failed"),
     most(asked.bandwidth_mbit, "Mbit/s for each move"),
+    asked.max_failed_hosts === -1 && "however many hosts fail",
+    asked.canary_hosts === 0 && "no canary",
+    asked.canary_hosts && `${count(asked.canary_hosts, "canary host")} of each kind`,
+    asked.soak_s === 0 && "no soak",
     asked.soak_s && `a soak of ${duration(asked.soak_s)}`,
     asked.patch_deadline_s && `${duration(asked.patch_deadline_s)} for each patch`,
   ]
@@ -108,33 +87,9 @@ function Guests({ vms }: Job) {
   );
 }
 
-function Failures({ job, onProblem }: { job: Job; onProblem?: (text: string) => void }) {
-  const act = (host: string, verb: string) =>
-    post(`/hosts/${host}/${verb}`).then(
-      () => onProblem?.(""),
-      ({ message }: ApiError) => onProblem?.(`${sentence(message)}.`),
-    );
-  return (
-    <ul class="stack" aria-label="Failed hosts">
-      {job.failures!.map(({ host, reason, skipped }) => (
-        <li key={host}>
-          <a href={link(`hosts/${host}`)}>{host}</a> {skipped ? "was skipped" : "failed"}: {reason}{" "}
-          {onProblem &&
-            !skipped &&
-            ["retry", "skip"].map((verb) => (
-              <button key={verb} onClick={() => act(host, verb)}>
-                {sentence(verb)}
-              </button>
-            ))}
-        </li>
-      ))}
-    </ul>
-  );
-}
-
 export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
-  const [problem, setProblem] = useState("");
-  const steerable = mayChange && ["running", "paused", "halted"].includes(job.state);
+  const { send, problem } = useChanges(job);
+  const steerable = mayChange && isSteerable(job);
   const terms = termsOf(job);
   const touched = job.vms.total - job.vms.waiting;
   return (
@@ -149,17 +104,17 @@ export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
           <span>
             started {moment(job.created_at)} {job.created_by && `by ${job.created_by}`}
           </span>
-          {steerable && <Controls job={job} onProblem={setProblem} />}
+          {steerable && <Controls job={job} send={send} />}
         </>
       }
     >
-      {problem && <Problem>{problem}</Problem>}
-      {terms && <p>{sentence(terms)}.</p>}
+      {problem}
+      {terms && <p>{capitalised(terms)}.</p>}
       {job.reason && <p>{sentence(job.reason)}.</p>}
       {job.canary && job.canary.state !== "passed" && job.state === "running" && (
         <p>{canaryText(job.canary)}.</p>
       )}
-      {job.failures && <Failures job={job} onProblem={steerable ? setProblem : undefined} />}
+      {job.failures && <Failures job={job} mayChange={steerable} />}
       <Facts
         of={{
           Progress: percent(progressOf(job)),

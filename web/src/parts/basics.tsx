@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import type { Polled } from "../api/poll";
-import { caveatOf } from "../model/answers";
+import { caveatOf, isUnknown } from "../model/answers";
 import { percent, sentence, words } from "../model/format";
 import { link } from "../route";
 
@@ -53,10 +53,10 @@ export const Icon = ({ tone }: { tone: Tone }) => (
   </svg>
 );
 
-export const State = ({ is }: { is: string }) => (
+export const State = ({ is, text = words(is) }: { is: string; text?: string }) => (
   <span class={`state ${toneOfState(is)}`}>
     <Icon tone={toneOfState(is)} />
-    {words(is)}
+    {text}
   </span>
 );
 
@@ -115,6 +115,7 @@ export function Loaded<Value>({
   const why = error && `${sentence(error.message)}.`;
   if (value === undefined) return why ? <Problem>{why}</Problem> : <p class="empty">Loading…</p>;
   const caveat = caveatOf(from);
+  if (isUnknown(value)) return <Problem>{caveat}</Problem>;
   return (
     <>
       {caveat && <Problem>{caveat}</Problem>}

@@ -14,6 +14,7 @@ import { isPaused } from "../model/progress";
 import { byName, groupBy } from "../model/lists";
 import { link } from "../route";
 import { Bar, HostLink, State, toneOfState } from "./basics";
+import { Loss } from "./losses";
 import { Table } from "./Table";
 
 export const arrived = (m: Migration) =>
@@ -62,7 +63,7 @@ export function MigrationTable({ migrations, first }: { migrations: Migration[];
         Guest: (m) => <a href={link(`migrations/${m.id}`)}>{m.vm}</a>,
         State: (m) => (
           <>
-            <State is={stateOf(m)} />{" "}
+            <State is={stateOf(m)} /> <Loss uid={m.vm_uid} beside={stateOf(m)} />{" "}
             {isPaused(m) && m.paused_for_s > 0 && duration(m.paused_for_s)}
             {pathNote(m) && <small> {pathNote(m)}</small>}
           </>
@@ -136,7 +137,11 @@ export const EventTable = ({ events }: { events: FleetEvent[] }) => (
     columns={{
       Time: (event) => moment(event.time),
       Kind: (event) => event.kind,
-      State: ({ state }) => state && <State is={state} />,
+      State: ({ state, vm_uid }) => (
+        <>
+          {state && <State is={state} />} <Loss uid={vm_uid} beside={state} />
+        </>
+      ),
       What: (event) => {
         const subject = subjectOf(event);
         return subject ? <a href={link(subject)}>{event.message}</a> : event.message;

@@ -1,0 +1,194 @@
+// What the pages make of the controller's answers.
+
+import { expect, test } from "vitest";
+import type { Job, Migration, Vm } from "../src/api/types";
+import { aHost, aJob, aStatus, stage } from "./stage";
+
+const aGuest = (more: Partial<Vm> = {}): Vm => ({
+  id: "db",
+  uid: "db-1",
+  name_conflict: false,
+  state: "running",
+  memory_mib: 64,
+  vcpus: 1,
+  ...more,
+});
+
+const aMove = (more: Partial<Migration> = {}): Migration => ({
+  id: "move",
+  vm: "db",
+  vm_uid: "db-1",
+  memory_mib: 64,
+  source: "h1",
+  source_rack: "r0",
+  destination: "h2",
+  destination_rack: "r0",
+  state: "aborted",
+  ended_at: 1,
+  epoch: 0,
+  pauses: 0,
+  paused_for_s: 0,
+  stall_s: 0,
+  stale_frames: 0,
+  bytes_total: 1,
+  bytes_done: 0,
+  ...more,
+});
+
+const ABORT = {
+  id: "1",
+  time: 1,
+  kind: "migration",
+  state: "aborted",
+  vm_uid: "db-1",
+  message: "db's move is aborted",
+};
+
+test.each(["lost", "presumed_lost"] as const)(
+  "a guest that is %s is called so beside its moves and events",
+  async (state) => {
+    const tab = await stage("/migrations/move", {
+      status: aStatus({ vms: { total: 1, [state]: 1 } }),
+      vms: [aGuest({ state, reason: "h1 is dead" })],
+      migrations: [aMove(), aMove({ id: "namesake", vm_uid: "db-2", state: "completed" })],
+      events: [ABORT],
+      "migrations/move": aMove(),
+      "hosts/h1": aHost("h1"),
+    });
+    const lost = state.replace("_", " ");
+    await tab.shows(`db is ${lost}: h1 is dead`);
+    expect(await tab.page.getByText("stayed on").count()).toBe(0);
+    for (const [path, title, times] of [
+      ["/migrations", "Migrations", 1],
+      ["/events", "Latest events", 1],
+      ["/hosts/h1", "Host h1", 2],
+      ["/", "Lately", 2],
+    ] as const) {
+      await tab.visit(path);
+      await tab.page.getByRole("heading", { name: title }).waitFor();
+      const badges = tab.page.locator(".state", { hasText: `guest ${lost}` });
+      await badges.nth(times - 1).waitFor();
+      expect(await badges.count()).toBe(times);
+    }
+  },
+);
+
+test("a guest does not inherit the past of another of its name", async () => {
+  const tab = await stage("/guests/db", {
+    "vms/db": aGuest({ uid: "db-2" }),
+    migrations: [aMove({ state: "lost" })],
+    events: [ABORT, { ...ABORT, id: "2", vm_uid: "db-2", message: "db is running" }],
+  });
+  await tab.shows("db is running");
+  expect(await tab.page.getByText(ABORT.message).count()).toBe(0);
+  await tab.shows("No migrations.");
+});
+
+test("patched hosts count as in service", async () => {
+  const tab = await stage("/hosts?state=in_service", {
+    hosts: [
+      aHost("h1"),
+      aHost("h2", { patched: true }),
+      aHost("h3", { patched: true, state: "dead" }),
+    ],
+  });
+  await tab.shows("h1");
+  expect(await tab.page.locator("td a").allTextContents()).toEqual(["h1", "h2"]);
+  await tab.visit("/");
+  await tab.shows("2 in service");
+  await tab.shows("1 of them patched");
+});
+
+test.each(["“token”", "to\u200bken"])("the token %s is called bad", async (token) => {
+  const tab = await stage("/");
+  await tab.button("Sign out").click();
+  await tab.page.getByLabel("Token").fill(token);
+  await tab.button("Sign in").click();
+  expect(await tab.page.getByRole("alert").textContent()).toMatch("That is not a token");
+});
+
+test("a job shows its selector and its terms", async () => {
+  const request: Job["request"] = {
+    kind: "rolling",
+    hosts: ["all"],
+    selector: "rack=r1",
+    mode: "postcopy",
+    canary_hosts: 2,
+    soak_s: 0,
+  };
+  const canary: Job["canary"] = { state: "patching", hosts: ["h1", "h2"], soak_left_s: 0 };
+  const tab = await stage("/", { jobs: [aJob("roll", { kind: "rolling", request, canary })] });
+  await tab.button("Cancel…").click();
+  const text = await tab.page.locator("main").innerText();
+  expect(text).toMatch("Cancel “Roll through all with rack=r1”?");
+  expect(text).toMatch("By pure post-copy; 2 canary hosts of each kind; no soak.");
+  expect(text).toMatch("The canaries h1, h2 are being patched.");
+  expect(text).toMatch("Keep the job");
+});
+
+test("a list that lacks a cell does not say that there is nothing", async () => {
+  const tab = await stage("/new");
+  tab.leftOut = ["main"];
+  for (const title of ["Hosts", "Guests", "Migrations"]) {
+    await tab.visit(`/${title.toLowerCase()}`);
+    await tab.page.getByRole("heading", { name: title }).waitFor();
+    await tab.shows("This leaves out cell main");
+    expect(await tab.page.locator(".empty").allTextContents()).toEqual([]);
+  }
+});
+
+test("a name keeps its case at the start of a sentence", async () => {
+  const tab = await stage("/guests/db", { "vms/db": aGuest({ reason: "db does not answer" }) });
+  expect(await tab.page.locator(".story").textContent()).toBe("db does not answer.");
+});
+
+test("a guest counts as running while its move goes well", async () => {
+  const vms = { total: 6, running: 1, migrating: 5 };
+  const migrations = { total: 5, preparing: 1, postcopy: 3, paused: 1 };
+  const tab = await stage("/", { status: aStatus({ vms, migrations }) });
+  expect(await tab.page.locator(".headline dd").first().textContent()).toBe("5 of 6");
+});
+
+test("the longest names fit a phone's screen", async () => {
+  const name = "m".repeat(63);
+  const tab = await stage("/new", {
+    [`vms/${name}`]: aGuest({ id: name, uid: name, host: name }),
+    "migrations/move": aMove({ vm: name }),
+    jobs: [aJob(name)],
+  });
+  await tab.page.setViewportSize({ width: 400, height: 800 });
+  for (const [path, text] of [
+    [`/guests/${name}`, "UID"],
+    ["/migrations/move", "Timeline"],
+    ["/", "Hosts done"],
+  ]) {
+    await tab.visit(path);
+    await tab.shows(text);
+    expect(await tab.page.evaluate(() => document.documentElement.scrollWidth)).toBe(400);
+  }
+});
+
+/** WCAG's ratio, between a badge's text and its ground on a panel. It runs in the page. */
+function contrastOf(badge: Element) {
+  const canvas = document.createElement("canvas").getContext("2d")!;
+  function luminance(...layers: string[]) {
+    for (canvas.fillStyle of layers) canvas.fillRect(0, 0, 1, 1);
+    const [red, green, blue] = [...canvas.getImageData(0, 0, 1, 1).data].map((byte) =>
+      byte <= 10 ? byte / 255 / 12.92 : ((byte / 255 + 0.055) / 1.055) ** 2.4,
+    );
+    return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+  }
+  const [own, panel] = [badge, badge.closest(".panel")!].map((one) => getComputedStyle(one));
+  const ratio = luminance(panel.backgroundColor, own.backgroundColor) / luminance(own.color);
+  return Math.max(ratio, 1 / ratio);
+}
+
+test("every badge has a contrast of 4.5 to 1, in both themes", async () => {
+  const states = ["in_service", "draining", "unreachable", "dead", "cordoned"] as const;
+  const tab = await stage("/hosts", { hosts: states.map((state) => aHost(state, { state })) });
+  for (const colorScheme of ["light", "dark"] as const) {
+    await tab.page.emulateMedia({ colorScheme });
+    for (const index of states.keys())
+      expect(await tab.page.locator(".state").nth(index).evaluate(contrastOf)).toBeGreaterThan(4.5);
+  }
+});
