@@ -5,7 +5,7 @@ info:
   description: |
     Any controller answers for the whole fleet. A 4xx changes nothing. A 503 means that a cell has
     no leader or that the store is out of reach: the request may or may not have taken effect, and
-    is safe to repeat, here or at another controller (give a job an Idempotency-Key). The one
+    is safe to repeat, here or at another controller (give each change an Idempotency-Key). The one
     exception: if two jobs race for hosts in several cells, the loser may be left behind as cancelled,
     and so may the part of a job that an earlier 503 had started, if its repeat is refused.
     A request that may have been overtaken by a later one also gets a 503 (controller.md, Late requests).

@@ -10,4 +10,6 @@
 
 **Tests.** `empty_flag_lifts_a_restriction`, in five forms.
 
+**What an independent attempt to break the fix found.** The parser reads `--flag=` as `--flag`, and takes the next word, so `--patch-level= --dry-run` started a real roll. Such a word is now refused, and so is a value that is a flag. `empty_flag_swallows_dry_run` shows it.
+
 **Cost.** None.

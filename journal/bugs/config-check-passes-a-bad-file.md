@@ -10,4 +10,6 @@
 
 **Tests.** `upgrade_check_passes_a_file_that_stops_a_program`, in two forms, and `test_an_upgrade_replaces_nothing_that_could_not_start_again`, whose machine now has real keys.
 
+**What an independent attempt to break the fix found.** It passed a bad signing key, and two listeners at one port. It now loads that key, and the parsers compare the addresses. `check_passes_a_bad_signing_key` shows it.
+
 **Cost.** None.

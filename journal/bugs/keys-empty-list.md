@@ -10,4 +10,6 @@
 
 **Tests.** `unreadable_list_lifts_every_revocation`, in two forms.
 
+**What an independent attempt to break the fix found.** `ferry keys` and a second `ferry init` began a new list if the old one was missing. Only a folder's first `init` now makes it. `missing_list_lifts_earlier_revocations` shows it.
+
 **Cost.** A list that is meant to be empty needs a comment, as `ferry init` writes.

@@ -10,4 +10,6 @@
 
 **Tests.** `recover_ignores_a_disk_set_aside` and `recover_ignores_previous_after_a_kill`.
 
+**What an independent attempt to break the fix found.** A disk whose log and database both gave EIO was taken for empty. `recover` now refuses while any disk shows nothing because a file can't be read. `recover_takes_an_unreadable_disk_for_empty` shows it.
+
 **Cost.** `recover` reads each such disk. A member of 0.4 does not report them, but `recover` on that machine sees them.

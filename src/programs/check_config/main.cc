@@ -9,6 +9,7 @@
 #include "programs/cli/exit.h"
 #include "programs/controller/options.h"
 #include "programs/controller/services/files.h"
+#include "programs/controller/services/host_keys.h"
 #include "programs/store_member/settings.h"
 
 namespace ferry {
@@ -52,7 +53,10 @@ bool check_store(const std::filesystem::path& file) {
 
 bool check_controller(const std::filesystem::path& file) {
   const controller::Options options = parse_with(controller::parse_options, file);
-  const std::array verdicts{check_keys(options.tls_dir, "controller"),
+  controller::OwnConcerns concerns;
+  controller::HostKeys host_keys("", concerns);
+  const std::array verdicts{check_keys(options.tls_dir, "controller") &&
+                                is_sound(host_keys.load_certificates(options.tls_dir)),
                             is_sound(controller::read_hosts(options.hosts_file)),
                             is_sound(controller::read_rules(options.rules_file)),
                             is_sound(controller::read_tokens(options.tokens)),

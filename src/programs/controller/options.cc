@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/decimal_options.h"
+#include "io/config/listeners.h"
 #include "io/config/toml_options.h"
 #include "io/net/tcp.h"
 
@@ -109,6 +110,8 @@ Options parse_options(int argc, char** argv) {
   read_integers_in_decimal(app);
   try {
     app.parse(argc, argv);
+    config::refuse_shared_port(
+        {options.listen, options.fallback_listen, options.metrics_listen, options.api_listen});
     if (options.listen.starts_with("0.0.0.0:") || options.listen.starts_with("[::]:")) {
       throw CLI::ValidationError("give --listen an address that agents can dial");
     }

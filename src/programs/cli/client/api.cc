@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "io/net/certificates.h"
 
 namespace ferry::cli {
 namespace {
@@ -161,7 +162,8 @@ boost::json::array Api::list(const std::string& path, Query query,
 
 Json Api::post(const std::string& path, const Json& body, const std::string& idempotency_key) {
   HttpRequest request = post_of(path, body);
-  if (!idempotency_key.empty()) request.headers.push_back("Idempotency-Key: " + idempotency_key);
+  request.headers.push_back("Idempotency-Key: " +
+                            (idempotency_key.empty() ? net::random_hex(12) : idempotency_key));
   return answer_in(send_change(request, !idempotency_key.empty()));
 }
 

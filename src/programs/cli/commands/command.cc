@@ -62,8 +62,26 @@ void refuse_empty_values(const CLI::App& command) {
     if (takes_values && (values.empty() || std::ranges::count(values, "") > 0)) {
       throw CLI::ValidationError(option->get_name(), "must not be empty");
     }
+    // A flag whose value is missing takes the next word, even --dry-run.
+    const auto is_flag = [&](const std::string& value) {
+      return value.starts_with("--") ||
+             (value.starts_with('-') && command.get_option_no_throw(value) != nullptr);
+    };
+    if (takes_values && !option->get_positional() && std::ranges::any_of(values, is_flag)) {
+      throw CLI::ValidationError(option->get_name(), "needs a value, and not another flag");
+    }
   }
   if (command.get_parent() != nullptr) refuse_empty_values(*command.get_parent());
+}
+
+// The parser would take the next word for the value of `--flag=`.
+void refuse_bare_equals(const Words& words) {
+  for (const std::string& word : words) {
+    if (word == "--") return;
+    if (word.starts_with("--") && word.find('=') == word.size() - 1) {
+      throw CLI::ValidationError(word.substr(0, word.size() - 1), "must not be empty");
+    }
+  }
 }
 
 }  // namespace
@@ -169,6 +187,7 @@ void Command::add_timeout() {
 
 Exit Command::run(int argc, char** argv) {
   try {
+    refuse_bare_equals({argv, argv + argc});
     app.parse(argc, argv);
     refuse_filters_of_a_list(chosen(app));
     refuse_empty_values(chosen(app));

@@ -50,9 +50,13 @@ std::string text_if_present(const fs::path& file) {
   return must(read_file_if_present(file)).value_or("");
 }
 
-// To add to a list that a failed copy has emptied would make the controllers accept it.
+// To begin the list anew, after it was emptied or moved away, would lift every revocation.
 std::string revoked_keys(const fs::path& folder) {
-  if (!fs::exists(folder / kRevoked)) return kRevokedHeading;
+  if (!fs::exists(folder / kRevoked)) {
+    throw CommandError{Exit::kFailed, (folder / kRevoked).string() +
+                                          " is missing: put a controller's copy back or, if no key "
+                                          "was ever revoked, write a line with a # in it"};
+  }
   std::string text = must(config::read_list(folder / kRevoked));
   return text.ends_with('\n') ? text : text + '\n';
 }
@@ -210,11 +214,11 @@ void sign_host(const fs::path& folder, const Authorities& authorities, const fs:
 size_t fill_fleet_folder(const fs::path& folder, const FleetMembers& members) {
   must(make_folder_durably(folder));
   const Fd lock = lock_folder(folder);
-  const Authorities authorities = open_authorities(folder);
-  make_tokens(folder);
-  if (!fs::exists(folder / kRevoked)) {
+  if (!fs::exists(folder / "ca.pem") && !fs::exists(folder / kRevoked)) {
     append(folder / kRevoked, kRevokedHeading, Readers::kEveryone);
   }
+  const Authorities authorities = open_authorities(folder);
+  make_tokens(folder);
   size_t issued = 0;
   for (const Server& one : members.controllers) {
     issued +=

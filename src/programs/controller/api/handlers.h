@@ -31,9 +31,10 @@ void enrol_domains(const CallPtr& call);
 void submit_job(const CallPtr& call);
 
 // jobs.cc
-// A leader of 0.3 would take a job with such a key, and ignore the key. So while any controller
-// runs 0.3, this refuses the call and returns true.
-bool refuses_new_key(Call& call, std::string_view key);
+// An older leader would ignore a key that is new since its release. So while any controller runs
+// that release or an earlier one, this refuses the call and returns true.
+enum class NewSince { kRelease3, kRelease4 };
+bool refuses_new_key(Call& call, std::string_view key, NewSince since = NewSince::kRelease3);
 void list_jobs(const CallPtr& call);
 void show_job(const CallPtr& call);
 void show_job_history(const CallPtr& call);

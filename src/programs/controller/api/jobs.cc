@@ -86,11 +86,14 @@ std::string cursor_of(const api::Job& job) {
 
 }  // namespace
 
-bool refuses_new_key(Call& call, std::string_view key) {
+bool refuses_new_key(Call& call, std::string_view key, NewSince since) {
   const auto leadership = call.parts.services.election.leadership();
   for (const auto& [name, heartbeat] : leadership->heartbeats) {
-    if (heartbeat.is_after_release_3()) continue;
-    call.refuse(409, fmt::format("'{}' needs 0.4 on every controller, and {} runs 0.3", key, name));
+    const bool is_of_4 = since == NewSince::kRelease3;
+    if (is_of_4 ? heartbeat.is_after_release_3() : heartbeat.is_after_release_4()) continue;
+    call.refuse(409, fmt::format("'{}' needs {} on every controller, and {} runs {}", key,
+                                 is_of_4 ? "0.4" : "an upgrade from 0.4.0", name,
+                                 heartbeat.is_after_release_3() ? "0.4.0" : "0.3"));
     return true;
   }
   return false;
