@@ -11,3 +11,17 @@ None of them can be checked out. All are later than `1594943` and earlier than `
 `6dbd92d` `76beabc` `78bd9ac` `79920c7` `7f47cb8` `7f7d3a8` `81b56d9` `8b9e46b` `8d11f8a` `8e8ba54` `96e4fa3` `a005685` `a0de527` `a18cdb4` `a1f2a7a`
 `a26f6ca` `b4464fc` `b866a07` `ba5e540` `ba8768b` `bf9fc82` `c18394c` `c82b75b` `c8c5ffb` `c8ff880` `cc1f29a` `cd5ff09` `cfce387` `d2ea8d0` `d7845a3`
 `dcd9738` `dce62c1` `dd11c5d` `e0beb23` `e350a94` `e4c7513` `e4f56af` `eaaa072` `f161852` `f2d780f` `fcaf502` `fd5cf86` `ffb14bb`
+
+## The drafts after 0.4
+*2027-01-09*
+
+The same happened to the work between `202b616` and `d7d54cd`, whose fuzzers failed. The documents call each of these `d7d54cd-draft`:
+
+| draft | what was measured at it |
+| --- | --- |
+| `489452c` | the main job, and the suite's time |
+| `45402d7` | the whole load on 160 machines |
+| `218cdb1`, `62266f0` | the control plane, on eight machines and on one |
+| `9978738d` | a controller's hour |
+| `b266279`, `f1e29ba` | the rough weekend, and the forecasts |
+| `2a3bc30` | the check of the promises |

@@ -19,7 +19,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (358)
+## Fixed (431)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -108,7 +108,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [S6](S06-wrong-stall.md) | the reported stall was wrong |
 | [V1](V01-adopt-damages-the-vm.md) | `ferry vm adopt` damaged the VM, and exited with 0 |
 | [V2](V02-flush-inside-the-stop.md) | a VM on slow storage froze for seconds in its move |
+| [hung-disk-silences-a-host](agent-hung-disk-silences-a-host.md) | a host fell silent when it had to start a program from a disk that hung |
+| [no-landlock-fails-open](agent-no-landlock-fails-open.md) | on a kernel without Landlock, model guests ran unconfined |
 | [alarm-outlives-its-member](alarm-outlives-its-member.md) | once a member of a full store had restarted, nothing could lift the alarm |
+| [api-body-is-ignored](api-body-is-ignored.md) | a DELETE whose body asked for a dry run destroyed the guest |
 | [api-create-denies-a-start](api-create-denies-a-start.md) | `ferry vm create` said that a guest did not start, though it had |
 | [api-dashboard-double-press](api-dashboard-double-press.md) | after a double press of Resume, the dashboard said that nothing had changed |
 | [api-dashboard-guesses-about-an-unheard-move](api-dashboard-guesses-about-an-unheard-move.md) | the dashboard said that a guest still ran on its source, while it ran on its destination |
@@ -116,16 +119,23 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-dashboard-repeats-an-overtaken-request](api-dashboard-repeats-an-overtaken-request.md) | the dashboard sent a late request again, and so undid a later Pause |
 | [api-dashboard-shows-an-old-safe](api-dashboard-shows-an-old-safe.md) | the dashboard kept "Safe to reboot: yes" through errors, and showed partial lists as whole |
 | [api-doctor-fails-beside-a-dead-controller](api-doctor-fails-beside-a-dead-controller.md) | with the example health command, one dead controller failed every patched host |
+| [api-enrol-leaves-hosts-out](api-enrol-leaves-hosts-out.md) | `ferry enrol` exited with 0 though it could not see a host's domains |
 | [api-exit-4-after-a-change](api-exit-4-after-a-change.md) | `ferry` exited with 4, "nothing changed", from commands that had changed something |
 | [api-job-shows-a-mode-it-lacks](api-job-shows-a-mode-it-lacks.md) | a job that named no mode was shown as post-copy, and moved by hybrid |
+| [api-key-accepts-another-mode](api-key-accepts-another-mode.md) | a job's key was accepted for a request with another mode |
 | [api-list-leaves-out-an-unheard-host](api-list-leaves-out-an-unheard-host.md) | `GET /v1/hosts?selector=` said nothing of a host whose labels were not known |
+| [api-older-leader-overlooks-a-uid](api-older-leader-overlooks-a-uid.md) | a leader of 0.4.0 overlooked the uid of a VM that was to start again |
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
+| [api-repeat-undoes-a-later-request](api-repeat-undoes-a-later-request.md) | a command whose answer was lost was carried out twice |
 | [api-selector-leaves-out-a-host](api-selector-leaves-out-a-host.md) | `ferry host cordon --selector` left out a host whose labels were not known, and exited with 0 |
 | [api-silent-source](api-silent-source.md) | a move's story said where its guest ran, though only its silent source could know |
 | [api-three-creations](api-three-creations.md) | three racing requests gave one name to two guests |
 | [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
+| [api-viewer-drowns-the-events](api-viewer-drowns-the-events.md) | a viewer's refused requests kept losses from the pager |
+| [api-viewer-fills-the-api](api-viewer-fills-the-api.md) | a viewer's event streams locked admins out |
 | [cells-deletion-misses-the-old-cell](cells-deletion-misses-the-old-cell.md) | after a restore, a running guest was said to be deleted, if a host had changed its cell |
 | [cells-dropped-move-calls-a-running-guest-lost](cells-dropped-move-calls-a-running-guest-lost.md) | after a restore, a guest that ran on a silent host was called lost |
+| [cells-dropped-move-has-no-after-command](cells-dropped-move-has-no-after-command.md) | a restored move was dropped with no after-move command |
 | [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
 | [cells-host-heard-before-its-record](cells-host-heard-before-its-record.md) | a host that changed its cell could be heard before its record was taken over |
 | [cells-merged-cell-loses-a-cordon](cells-merged-cell-loses-a-cordon.md) | a cordon was lost if it was given while its cell was being merged into another |
@@ -141,6 +151,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-slip-undoes-a-later-cordon](cells-slip-undoes-a-later-cordon.md) | after a slip in one controller's hosts file, the next election undid a later cordon or uncordon |
 | [cells-unlisted-host-returns](cells-unlisted-host-returns.md) | a host that was taken out of the hosts file was shown again by its first cell |
 | [cli-abort-says-too-late](cli-abort-says-too-late.md) | `ferry migration abort` said that the guest had been handed over, of a move that was aborted or lost |
+| [cli-empty-flag](cli-empty-flag.md) | an empty flag lifted a restriction |
 | [cli-empty-list-of-hosts](cli-empty-list-of-hosts.md) | a list that named no host let a filter choose among all |
 | [cli-filter-of-a-change](cli-filter-of-a-change.md) | a command that changes things took a list's filter and ignored it |
 | [cli-inventory-counts-what-is-gone](cli-inventory-counts-what-is-gone.md) | the inventory had guests that had shut down and hosts that were dead |
@@ -150,13 +161,24 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-plan-counts-on-a-closed-host](cli-plan-counts-on-a-closed-host.md) | `ferry plan` said that a roll fitted, which a dry run refused |
 | [cli-presumed-loss-is-enrolled](cli-presumed-loss-is-enrolled.md) | a guest that was presumed lost was said to be enrolled |
 | [cli-revoke-trusts-a-comment](cli-revoke-trusts-a-comment.md) | `ferry keys revoke` took a comment for a revocation |
+| [cli-small-slips](cli-small-slips.md) | the command took impossible dates, windows and waits |
 | [cli-undo-lifts-another-revocation](cli-undo-lifts-another-revocation.md) | `ferry keys revoke --undo` lifted a second host's revocation |
+| [cli-waiting-command-dies-in-a-rotation](cli-waiting-command-dies-in-a-rotation.md) | a command that waited through a rotation of the authority gave up |
 | [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
+| [config-check-passes-a-bad-file](config-check-passes-a-bad-file.md) | `ferry-check-config` passed files that stop a program |
 | [config-toml-is-read-as-ini](config-toml-is-read-as-ini.md) | a `#` inside quotes cut a command short, and the rest was run |
 | [controller-memory-grows](controller-memory-grows.md) | a controller's memory was still growing after half an hour of chaos |
 | [controller-misses-an-install](controller-misses-an-install.md) | a controller with old files kept a removed token and brought a retired authority back, and nothing said so |
+| [controller-old-store-forgets-a-patch](controller-old-store-forgets-a-patch.md) | a host was opened in mid-patch after its store had gone back |
+| [controller-reboot-forgets-a-failed-patch](controller-reboot-forgets-a-failed-patch.md) | a reboot of a controller's machine hid a failed patch |
+| [controller-short-of-descriptors-keeps-a-cell](controller-short-of-descriptors-keeps-a-cell.md) | a controller kept a cell that it could not lead |
 | [controller-short-of-descriptors](controller-short-of-descriptors.md) | a controller aborted if it was out of descriptors as it first led a cell, or heard a host |
+| [dashboard-click-acts-on-something-else](dashboard-click-acts-on-something-else.md) | a click could resume a job, pause another, or retry a second host |
+| [dashboard-lost-guest-stayed](dashboard-lost-guest-stayed.md) | a move's page said that a lost guest had stayed on its host |
+| [dashboard-pause-gives-no-sign](dashboard-pause-gives-no-sign.md) | a button did not show that it waited, and its error outlasted the outage |
 | [dashboard-start-all-the-same](dashboard-start-all-the-same.md) | the dashboard's "Start all the same" was always refused |
+| [dashboard-start-follows-an-old-plan](dashboard-start-follows-an-old-plan.md) | Start moved a guest under the words "No guest would move" |
+| [dashboard-wrong-words](dashboard-wrong-words.md) | several pages misread a right answer |
 | [deleted-guest-not-judged-after-resync](deleted-guest-not-judged-after-resync.md) | a leader went on seeking a deleted guest after its last host was heard |
 | [election-blocks-a-lost-guests-deletion](election-blocks-a-lost-guests-deletion.md) | after an election, a lost guest could not be deleted if its host had been declared dead |
 | [election-late-heartbeat](election-late-heartbeat.md) | a late heartbeat let two controllers answer as the leader of one cell |
@@ -167,7 +189,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [fleet-gauge-safe-in-mid-patch](fleet-gauge-safe-in-mid-patch.md) | an agent's gauge called its host safe to reboot while its patch command ran |
 | [fleet-requests-forgotten](fleet-requests-forgotten.md) | a verification, its result, and the settlement of a conflict were undone by an election |
 | [flipped-tag-empties-a-record](flipped-tag-empties-a-record.md) | one flipped bit got round a record's seal |
+| [waiting-moves-keep-a-split-guest-from-its-forwarder](forwarding-waiting-moves-keep-a-split-guest-from-its-forwarder.md) | pre-copies took all of a third host's places |
 | [full-destination-strands-a-guest](full-destination-strands-a-guest.md) | a guest on small pages was handed over to a full host, and the operator was told to mend the network |
+| [fuzz-negative-bytes](fuzz-negative-bytes.md) | a stored job with a negative count of bytes was cast to an unsigned number |
 | [guest-hang-before-the-first-run](guest-hang-before-the-first-run.md) | a move whose guest hung between its Load and its Run stood at 99%, and did not say why |
 | [guest-old-process-outlives-an-evacuation](guest-old-process-outlives-an-evacuation.md) | an evacuation completed before its last guest's old process had ended |
 | [guest-opens-for-nothing](guest-opens-for-nothing.md) | an escaped model guest could still empty another guest's image, and change its agent's files' modes |
@@ -175,12 +199,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [guest-second-run-of-a-dead-guest](guest-second-run-of-a-dead-guest.md) | a guest that had run twice was never said to have, if it died before its source was heard |
 | [guest-second-run-untold](guest-second-run-untold.md) | a guest ran on both hosts, and its move stayed `completed` |
 | [guest-shortage-frees-an-image](guest-shortage-frees-an-image.md) | an agent that was short of descriptors or memory for a moment freed an image that a split guest needed |
+| [whole-guest-is-given-back-to-a-dead-source](handover-whole-guest-is-given-back-to-a-dead-source.md) | a guest that had every page was refused, and so lost |
 | [health-reads-sentences](health-reads-sentences.md) | a roll judged a host by the first words of a failed move's reason |
+| [hosts-bare-qemu-is-safe](hosts-bare-qemu-is-safe.md) | a host was called safe, and patched, under a QEMU that libvirt had not started |
 | [hosts-level-file](hosts-level-file.md) | a host went on reporting a patch level that its file no longer had |
 | [hosts-patch-host-reads-two-ids](hosts-patch-host-reads-two-ids.md) | the example `patch-host` skipped a reboot, and failed a healthy host |
 | [hosts-probe-says-off-and-on](hosts-probe-says-off-and-on.md) | a power probe that printed `off` and then `on` had its host called dead |
 | [hosts-reboot-forgets-a-cordon](hosts-reboot-forgets-a-cordon.md) | a host that rebooted while the store was down forgot its cordon |
+| [hosts-restore-forgets-a-cordon](hosts-restore-forgets-a-cordon.md) | a confirmed cordon was lost in a restore |
 | [hosts-safe-in-mid-patch](hosts-safe-in-mid-patch.md) | a host was called safe to reboot while its patch command ran |
+| [hosts-safe-without-its-mark](hosts-safe-without-its-mark.md) | a host was called safe to reboot, and booted open |
 | [hosts-unknown-domain-is-safe](hosts-unknown-domain-is-safe.md) | a host that ran a domain unknown to Ferry was safe to reboot, and was patched first |
 | [image-that-never-ran-is-kept](image-that-never-ran-is-kept.md) | a host kept a useless copy of a guest that had died on its source, and could not be evacuated |
 | [jobs-any-job-clears-a-failure](jobs-any-job-clears-a-failure.md) | any later job cleared the alert of a failed roll |
@@ -189,7 +217,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-canary-in-each-cell](jobs-canary-in-each-cell.md) | a roll patched a host in every cell while its first canary soaked |
 | [jobs-canary-proven-late](jobs-canary-proven-late.md) | a canary that soaked empty was proven by a guest of its last seconds |
 | [jobs-changed-level-skips-a-host](jobs-changed-level-skips-a-host.md) | a roll with no level never ran its patch command on a host |
+| [jobs-complete-with-a-dead-guest](jobs-complete-with-a-dead-guest.md) | an evacuation exited with 0 although a guest that it had moved was dead |
 | [jobs-crash-ends-a-patch](jobs-crash-ends-a-patch.md) | an agent's crash ends a patch before its reboot, which then kills guests |
+| [jobs-crash-is-taken-for-a-reboot](jobs-crash-is-taken-for-a-reboot.md) | a host was opened before the reboot that its patch had arranged |
 | [jobs-dead-canary](jobs-dead-canary.md) | a roll went on after its patch had killed the canary |
 | [jobs-deleted-guest-is-back](jobs-deleted-guest-is-back.md) | a job says only "1 guest lost" after a guest that was deleted as lost has come back |
 | [jobs-election-forgets-a-freeze](jobs-election-forgets-a-freeze.md) | a patched host's freeze counted for nothing if the leader changed before it ended |
@@ -209,6 +239,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-lifted-failure](jobs-lifted-failure.md) | a failure that an operator had lifted closed its host again |
 | [jobs-lost-guest-is-back](jobs-lost-guest-is-back.md) | a job said only "1 guest lost" after that guest had come back |
 | [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
+| [jobs-old-disks-roll-opens-a-host](jobs-old-disks-roll-opens-a-host.md) | a roll that old disks brought back opened a host in a later patch |
 | [jobs-old-health-check](jobs-old-health-check.md) | the health check of an earlier attempt opened a host after its second patch |
 | [jobs-old-level-passes](jobs-old-level-passes.md) | a roll completed with its canary back at the old level |
 | [jobs-old-patch-lock-displaces-a-newer-one](jobs-old-patch-lock-displaces-a-newer-one.md) | a restored lock made the controllers forget a patch that still ran |
@@ -221,6 +252,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-rescued-host-is-left-out](jobs-rescued-host-is-left-out.md) | a roll completed without a host that an urgent evacuation had taken |
 | [jobs-restart-forgets-a-patch-lock](jobs-restart-forgets-a-patch-lock.md) | a controller that had just started let a host be opened in mid-patch |
 | [jobs-restore-forgets-a-patch-lock](jobs-restore-forgets-a-patch-lock.md) | after a restore, a host could be uncordoned while its patch command ran |
+| [jobs-restore-trusts-a-failed-host](jobs-restore-trusts-a-failed-host.md) | after a restore, a roll sent guests to firmware that had killed one |
 | [jobs-restored-evacuation](jobs-restored-evacuation.md) | an evacuation from a backup completed while one of its hosts ran a guest |
 | [jobs-restored-roll-blames-a-planned-reboot](jobs-restored-roll-blames-a-planned-reboot.md) | a restored roll failed a host for a reboot that an operator had made |
 | [jobs-restored-roll-opens-a-host](jobs-restored-roll-opens-a-host.md) | a paused roll from a backup opened a host that had been closed since |
@@ -230,7 +262,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-retry-while-away](jobs-retry-while-away.md) | a host that was retried while it was away was patched beyond the ceiling |
 | [jobs-roll-and-move-never-end](jobs-roll-and-move-never-end.md) | a roll and a move of the same guest could both run for ever |
 | [jobs-roll-counts-on-a-cordoned-host](jobs-roll-counts-on-a-cordoned-host.md) | a roll is accepted on the strength of a cordoned host's room, and then fails for lack of it |
+| [jobs-roll-does-not-count-a-death](jobs-roll-does-not-count-a-death.md) | a roll completed although a guest had died while it waited |
 | [jobs-short-test-of-a-source](jobs-short-test-of-a-source.md) | a slow source whose last guest was small halted a roll |
+| [jobs-skipped-patch-is-not-counted](jobs-skipped-patch-is-not-counted.md) | a roll patched more hosts at once than its ceiling |
 | [jobs-slow-card](jobs-slow-card.md) | a card that slowed after one fast move went unnoticed |
 | [jobs-slow-source-hides-firmware](jobs-slow-source-hides-firmware.md) | a canary with slow firmware passed if a very slow source fed it |
 | [jobs-starved-uplink](jobs-starved-uplink.md) | behind a starved uplink, pre-copies were restarted in vain |
@@ -241,11 +275,15 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-upgrade-tolerates-failures](jobs-upgrade-tolerates-failures.md) | a roll that 0.2 had begun went on past failed patches |
 | [keys-added-controller-gets-a-signing-key](keys-added-controller-gets-a-signing-key.md) | a controller that was added during a rotation could renew a thief |
 | [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
+| [keys-empty-list](keys-empty-list.md) | an empty `revoked.txt` let every revoked key in |
 | [keys-expired-host-stays-connected](keys-expired-host-stays-connected.md) | a host stayed in service after its certificate had expired |
 | [keys-folder-of-0-2](keys-folder-of-0-2.md) | in a fleet that 0.2 set up, a rotation said that every member of the store lags |
+| [keys-killed-rotation](keys-killed-rotation.md) | a rotation that was killed went on only with `--force` |
 | [keys-new-key-is-not-renewed](keys-new-key-is-not-renewed.md) | a host that got a new key by a reload was left out of the next rotation |
+| [keys-not-durable](keys-not-durable.md) | `ferry init` and `ferry keys` succeeded before their keys were on the disk |
 | [keys-only-controller-is-replaced](keys-only-controller-is-replaced.md) | a controller that replaced the only one during a rotation got a signing key |
 | [keys-revoked-host-is-still-heard](keys-revoked-host-is-still-heard.md) | a host's reports were believed for up to a second after its key was revoked |
+| [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-autostart-gaps](libvirt-autostart-gaps.md) | `virsh autostart --disable` is confirmed beside Ferry's undefine or define, and is lost |
 | [libvirt-autostart-is-lost](libvirt-autostart-is-lost.md) | a domain loses its autostart in a move, even in one that is aborted |
 | [libvirt-backing-files](libvirt-backing-files.md) | a moved VM ran on another backing file |
@@ -254,25 +292,37 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-changed-while-suspended](libvirt-changed-while-suspended.md) | a suspended VM could never move once its XML had changed, for a false reason |
 | [libvirt-checkpoints](libvirt-checkpoints.md) | a move dropped a VM's checkpoints without a word |
 | [libvirt-clock-offset-is-erased](libvirt-clock-offset-is-erased.md) | Ferry set a guest's clock to its host's |
+| [libvirt-command-changes-what-a-vm-reads](libvirt-command-changes-what-a-vm-reads.md) | the command before a move could change a VM's file of UEFI variables, or a backing file |
 | [libvirt-command-meets-the-stop](libvirt-command-meets-the-stop.md) | a command of libvirt's that met a VM's stop ended the VM, or lost its writes |
 | [libvirt-cpu-feature-is-lost](libvirt-cpu-feature-is-lost.md) | a VM moved to a host that lacked one of its CPU features |
+| [libvirt-creation-changes-the-definition](libvirt-creation-changes-the-definition.md) | a new VM's definition lacked its optional disks, and parts of its `<metadata>` |
 | [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
 | [libvirt-definition-in-a-handover](libvirt-definition-in-a-handover.md) | a `virsh define` that succeeded while a cut held the handover was thrown away |
 | [libvirt-definition-on-the-destination](libvirt-definition-on-the-destination.md) | a `virsh define` on a destination's waiting copy was thrown away |
+| [libvirt-delete-does-not-close-the-disks](libvirt-delete-does-not-close-the-disks.md) | `ferry vm delete` lost writes that `virsh destroy` keeps |
 | [libvirt-destroy-in-the-stop](libvirt-destroy-in-the-stop.md) | a source that was destroyed between its stop and the commit ran on elsewhere, or was called lost and defined on no host |
 | [libvirt-destroy-shows-as-lost](libvirt-destroy-shows-as-lost.md) | a `virsh destroy` whose libvirtd dies just after its signal shows as `lost` |
 | [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
 | [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
+| [libvirt-dry-run-moves-an-enrolled-vm](libvirt-dry-run-moves-an-enrolled-vm.md) | a dry run fitted an enrolled VM whose every move was aborted |
 | [libvirt-dry-run-plans-an-impossible-move](libvirt-dry-run-plans-an-impossible-move.md) | a dry run planned moves that always failed |
 | [libvirt-dump-in-a-handover](libvirt-dump-in-a-handover.md) | a `virsh dump` that waits out an aborted handover left the VM paused |
 | [libvirt-ended-vm-is-called-enrolled](libvirt-ended-vm-is-called-enrolled.md) | `ferry vm enrol` said "enrolled" of a VM that had just shut down, and enrolled nothing |
 | [libvirt-enrolled-at-home-is-only-presumed-lost](libvirt-enrolled-at-home-is-only-presumed-lost.md) | a VM that died with its host was said to be probably where it was |
+| [libvirt-enrolled-flush-is-ignored](libvirt-enrolled-flush-is-ignored.md) | an enrolled VM moved although a disk's flush had failed |
+| [libvirt-enrolled-hang-is-not-shown](libvirt-enrolled-hang-is-not-shown.md) | an enrolled VM whose QEMU hung was shown as running |
 | [libvirt-enrolled-vm-pages](libvirt-enrolled-vm-pages.md) | a healthy enrolled VM raised a critical concern, and `ferry plan` counted on moving it |
 | [libvirt-enrolment-by-postcopy](libvirt-enrolment-by-postcopy.md) | enrolling a domain with `virsh migrate --postcopy` destroyed the VM |
+| [libvirt-enrolment-counts-memory-twice](libvirt-enrolment-counts-memory-twice.md) | `ferry enrol` found no room for domains on their own host |
 | [libvirt-enrolment-fails-late](libvirt-enrolment-fails-late.md) | a VM whose enrolling migration failed at its end was shown on the wrong host, and then as shut down |
+| [libvirt-example-detaches-the-wrong-pool](libvirt-example-detaches-the-wrong-pool.md) | after a restore, `attach-volumes` stopped the pool where the VM ran |
 | [libvirt-failed-enrolment](libvirt-failed-enrolment.md) | a VM that ran on was announced as lost when its enrolment was interrupted |
+| [libvirt-failed-write-passes-for-flushed](libvirt-failed-write-passes-for-flushed.md) | a move completed although its destination had failed to write a TPM's state or UEFI variables |
+| [libvirt-full-tmp-keeps-the-disks](libvirt-full-tmp-keeps-the-disks.md) | with /tmp full, a VM could not run again after an aborted move |
 | [libvirt-guard-holds-a-host-up](libvirt-guard-holds-a-host-up.md) | the guard of a handover hung libvirtd, kept VMs on their host, or outlasted its move |
 | [libvirt-host-refuses-its-own-cpu](libvirt-host-refuses-its-own-cpu.md) | a host refused a CPU that it was running |
+| [libvirt-hung-data-disk-strands-a-vm](libvirt-hung-data-disk-strands-a-vm.md) | a real VM could not leave a host whose data disk hung |
+| [libvirt-keeper-deletes-a-definition](libvirt-keeper-deletes-a-definition.md) | an enrolled VM lost its definition if its `ferry-qemu` died in a handover while libvirtd was down |
 | [libvirt-killed-vm-shut-itself-down](libvirt-killed-vm-shut-itself-down.md) | a VM that a signal had killed was said to have shut itself down |
 | [libvirt-lease-is-lost](libvirt-lease-is-lost.md) | a lock manager holds no lease for a VM that Ferry has created or moved |
 | [libvirt-live-change-meets-the-stop](libvirt-live-change-meets-the-stop.md) | a live change that libvirt confirms just before the stop is lost in the move |
@@ -283,6 +333,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-move-erases-the-console-log](libvirt-move-erases-the-console-log.md) | every move, even an aborted one, erased a VM's console log |
 | [libvirt-move-kills-a-vm-without-disks](libvirt-move-kills-a-vm-without-disks.md) | a move ended the QEMU of a paused VM that had been enrolled by migration, or dumped |
 | [libvirt-move-removes-a-socket](libvirt-move-removes-a-socket.md) | a move removed the Unix socket of a VM's channel |
+| [libvirt-namesake-is-destroyed](libvirt-namesake-is-destroyed.md) | a move undefined another domain of the same name, and overwrote its UEFI variables |
+| [libvirt-nested-guest-goes-by-hybrid](libvirt-nested-guest-goes-by-hybrid.md) | a VM that could run VMs moved in hybrid mode |
 | [libvirt-no-move-to-qemu-10](libvirt-no-move-to-qemu-10.md) | no VM with a writable disk file could move to a host with QEMU 10.0 |
 | [libvirt-old-bridge-is-demanded](libvirt-old-bridge-is-demanded.md) | a VM that was rewired to another bridge can go only to hosts that have the old one |
 | [libvirt-panic-at-the-stop](libvirt-panic-at-the-stop.md) | a VM that panics just before its stop was moved, and shown as running |
@@ -297,16 +349,20 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-refused-start-is-called-a-loss](libvirt-refused-start-is-called-a-loss.md) | an enrolled domain whose start was refused was shown as lost |
 | [libvirt-resized-while-suspended](libvirt-resized-while-suspended.md) | a suspended VM could never move once its disk was grown, for a false reason |
 | [libvirt-resume-loses-writes](libvirt-resume-loses-writes.md) | `virsh resume` on a move's waiting copy made the moved VM lose disk writes |
+| [libvirt-revert-ends-a-vm](libvirt-revert-ends-a-vm.md) | `virsh snapshot-revert` ended a VM, or had a running one called lost |
 | [libvirt-rollback-of-an-early-snapshot](libvirt-rollback-of-an-early-snapshot.md) | a rollback in a VM's definition was undone, if its snapshot was taken just after a move |
 | [libvirt-rollback-undone](libvirt-rollback-undone.md) | a move undid a rollback in a VM's definition |
 | [libvirt-rom-size-is-found-after-the-stop](libvirt-rom-size-is-found-after-the-stop.md) | a ROM or firmware of another size was refused only after the VM had stopped |
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-saved-definition-not-synced](libvirt-saved-definition-not-synced.md) | a domain was undefined before the copy of its definition was on disk |
 | [libvirt-second-reboot](libvirt-second-reboot.md) | a guest that had ignored one `virsh reboot` could be left off by a second |
+| [libvirt-setmem-is-undone](libvirt-setmem-is-undone.md) | a suspended VM's second move undid a `virsh setmem` |
 | [libvirt-several-cores-pin-a-vm](libvirt-several-cores-pin-a-vm.md) | a VM with several cores in a socket could not move to QEMU 10.0 |
 | [libvirt-shared-pins](libvirt-shared-pins.md) | a VM that shared its pinned CPUs landed on one that another VM had to itself |
 | [libvirt-sleeping-vm](libvirt-sleeping-vm.md) | a VM that was asleep was reset by its move |
 | [libvirt-slow-looks-abort-a-move](libvirt-slow-looks-abort-a-move.md) | a slow libvirtd aborted a move that it had answered in time |
+| [libvirt-slow-reboot-stays-off](libvirt-slow-reboot-stays-off.md) | a VM that took over 5 minutes to obey `virsh reboot` was moved, and stayed off |
+| [libvirt-snapshot-at-arrival](libvirt-snapshot-at-arrival.md) | a snapshot just after a move was missing from the definition, or a rollback of it was undone |
 | [libvirt-snapshot-of-the-waiting-copy](libvirt-snapshot-of-the-waiting-copy.md) | a snapshot of a move's waiting copy split the VM from its definition |
 | [libvirt-stall-misses-asynchronous-faults](libvirt-stall-misses-asynchronous-faults.md) | under KVM a guest hung for 25 s, and its stall did not grow |
 | [libvirt-stall-with-spare-vcpus](libvirt-stall-with-spare-vcpus.md) | the stall of a VM with room for more vCPUs left out all its waits for pages |
@@ -319,9 +375,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-tpm-is-not-flushed](libvirt-tpm-is-not-flushed.md) | a source erased a TPM's state before the destination's copy was on disk |
 | [libvirt-tray-and-balloon](libvirt-tray-and-balloon.md) | after a move libvirt has an open CD tray as closed, and the balloon at the wrong size |
 | [libvirt-unguarded-moments](libvirt-unguarded-moments.md) | libvirt confirms a command at a moment at which nothing guards the domain, and the move loses it |
+| [libvirt-unheard-power-off-is-lost](libvirt-unheard-power-off-is-lost.md) | an enrolled VM that powered off while libvirtd was down was called lost |
 | [libvirt-valid-domains-are-misread](libvirt-valid-domains-are-misread.md) | domains that libvirt takes were refused, for false reasons |
+| [libvirt-waiting-command-kills-an-enrolled-vm](libvirt-waiting-command-kills-an-enrolled-vm.md) | a command that waited in a handover ended an enrolled VM's QEMU |
 | [libvirt-waiting-command](libvirt-waiting-command.md) | a command that had waited out a refused handover ended the VM, or left its definition on an old disk |
 | [libvirt-waiting-enrolment-is-lost](libvirt-waiting-enrolment-is-lost.md) | a running VM is announced as lost if the host that it is enrolled on reboots before it arrives |
+| [arriving-guest-takes-its-memory-twice](memory-arriving-guest-takes-its-memory-twice.md) | a split guest without huge pages took nearly twice its size |
+| [moved-guest-grows-and-kills-a-resident](memory-moved-guest-grows-and-kills-a-resident.md) | a host took a guest for whose untouched pages it had no room |
+| [scan-skips-a-freed-page-table](memory-scan-skips-a-freed-page-table.md) | on some kernels a hybrid move could miss pages that a balloon had discarded |
+| [sparse-guest-dies-beside-its-own-reservation](memory-sparse-guest-dies-beside-its-own-reservation.md) | a guest died as it arrived, though all its memory was reserved |
+| [unreadable-limits-admit-a-guest](memory-unreadable-limits-admit-a-guest.md) | an agent that could not read its free memory took any guest |
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [plan-says-that-it-fits](plan-says-that-it-fits.md) | `ferry plan` said "It fits" of rolls that could not be done |
 | [recover-discards-a-newer-disk](recover-discards-a-newer-disk.md) | a recovery dropped confirmed writes that another member's sound disk held |
@@ -335,12 +398,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [sizes-giant-is-stopped-into-a-cut](sizes-giant-is-stopped-into-a-cut.md) | a large guest was committed to a destination that was already cut off |
 | [sizes-ragged-map-starts-over](sizes-ragged-map-starts-over.md) | a large page map held bulk transfer back, and began again on each channel |
 | [sparse-guest-outgrows-its-room](sparse-guest-outgrows-its-room.md) | a guest on small pages that grew during its pre-copy was handed over without its memory |
+| [stall-forgets-a-stop-across-a-restart](stall-forgets-a-stop-across-a-restart.md) | a stop of 12 s was reported as 10 ms of stall |
+| [stall-of-a-halted-guest-counts-twice](stall-of-a-halted-guest-counts-twice.md) | a move of 21 s showed 33 s of stall |
 | [status-backup-says-never-started](status-backup-says-never-started.md) | after a restore, a guest that had run and been lost was shown as never started |
 | [status-dead-in-a-backup](status-dead-in-a-backup.md) | after a restore, a running guest got 404 if the backup had its host as dead |
 | [status-deleted-guest-is-presumed-lost](status-deleted-guest-is-presumed-lost.md) | a guest that is being deleted is shown as presumed lost |
 | [status-deletion-after-a-restore](status-deletion-after-a-restore.md) | after a restore, a guest was called deleted while it ran |
 | [status-election-clears-a-silence](status-election-clears-a-silence.md) | an election says for a second that a silent host is no longer a concern |
 | [status-election-clears-an-old-trouble](status-election-clears-an-old-trouble.md) | an election cleared a presumed loss and a stuck job for five minutes |
+| [status-election-forgets-rejected-frames](status-election-forgets-rejected-frames.md) | an ended move's count of rejected frames fell at an election |
+| [status-election-gives-a-false-cause](status-election-gives-a-false-cause.md) | a move that an election cut short was called outdated |
 | [status-forgotten-shutdown](status-forgotten-shutdown.md) | a VM that had shut down is called lost once the store has gone back |
 | [status-gauge-after-a-failed-patch](status-gauge-after-a-failed-patch.md) | an agent's gauge called its host safe to reboot in the middle of a flash |
 | [status-image-confirms-an-old-loss](status-image-confirms-an-old-loss.md) | after a restore, a running guest was shown as lost because a host had its frozen image |
@@ -359,6 +426,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-restart-clears-concerns](status-restart-clears-concerns.md) | a controller that had restarted told the pager that a loss had cleared |
 | [status-restart-renews-a-grace](status-restart-renews-a-grace.md) | a critical concern was only a notice after a controller's restart |
 | [status-restore-doubts-a-loss](status-restore-doubts-a-loss.md) | after a restore, a proven loss is only presumed until every host is heard |
+| [status-restore-drops-a-label](status-restore-drops-a-label.md) | a restore took a confirmed label from a guest |
+| [status-restore-erases-a-loss](status-restore-erases-a-loss.md) | a guest that had been shown as lost was gone after a restore |
 | [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
 | [status-safe-for-the-boot-before](status-safe-for-the-boot-before.md) | a host was called safe to reboot for a boot that had ended |
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |
@@ -366,9 +435,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [store-copy-and-its-source-wait-for-each-other](store-copy-and-its-source-wait-for-each-other.md) | a member that had copied damage, and the damaged one, waited for each other |
 | [store-copy-of-two-databases](store-copy-of-two-databases.md) | a sound member that was sent a snapshot called itself damaged, and left the store without a majority |
 | [store-disk-lost-during-a-rejoin](store-disk-lost-during-a-rejoin.md) | one lost disk left the store waiting for an operator |
+| [store-draft-fills-the-disk](store-draft-fills-the-disk.md) | a failed checkpoint took the disk's last byte |
 | [store-half-stored-decision](store-half-stored-decision.md) | a leader that died in a large write left half of it |
 | [store-large-disk](store-large-disk.md) | a store near 2 GiB never restarted |
 | [store-overlapping-backups](store-overlapping-backups.md) | two backups to one file ruined it, though one said that it had saved the store |
+| [store-recover-ignores-a-disk](store-recover-ignores-a-disk.md) | `recover` began an empty store beside a whole disk |
 | [store-restore-with-a-slow-clock](store-restore-with-a-slow-clock.md) | a store that is restored under a slow clock gives way to the old one |
 | [suite-audit-forgets-the-leaders-cut](suite-audit-forgets-the-leaders-cut.md) | the audit blamed a leader for presuming a loss too soon |
 | [suite-frozen-host-runs-on](suite-frozen-host-runs-on.md) | a move could finish on a host that the lab had frozen |
@@ -380,3 +451,5 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
 | [two-false-reasons](two-false-reasons.md) | a loss and a slow start were each put down to the wrong thing |
+| [many-long-xmls-silence-a-host](vms-many-long-xmls-silence-a-host.md) | a healthy host's report grew too long to send |
+| [webhooks-filter-matches-nothing](webhooks-filter-matches-nothing.md) | a slip in a webhook's filter paged nobody |
