@@ -85,10 +85,13 @@ def test_a_sparse_guest_is_refused_unless_its_data_fits(mode):
     bed.move(mostly_empty, mode=mode).completes()
 
 
+@pytest.mark.parametrize("overcommit, mib, zeros", [(True, 64, 75), (False, 20, 25)])
 @sandboxed
-def test_a_sparse_guest_that_was_handed_over_has_its_memory_even_after_a_crash():
-    bed, folder = with_small_tmpfs(hold=["half"], overcommit=True)
-    move = bed.move(bed.boot(64, huge_pages=False, zero_percent=75, pattern="idle"))
+def test_a_sparse_guest_that_was_handed_over_has_its_memory_even_after_a_crash(
+    overcommit, mib, zeros
+):
+    bed, folder = with_small_tmpfs(hold=["half"], overcommit=overcommit)
+    move = bed.move(bed.boot(mib, huge_pages=False, zero_percent=zeros, pattern="idle"))
     bed.reach("half")
     crash = bed.fault("crash", bed.b.name)
     fill(folder)
@@ -97,7 +100,7 @@ def test_a_sparse_guest_that_was_handed_over_has_its_memory_even_after_a_crash()
     move.completes()
     assert counter(bed.b, "pauses") == 0
     [image] = folder.glob("*/ferry-image")
-    assert image.stat().st_blocks * 512 == 16 << 20
+    assert image.stat().st_blocks * 512 == mib * (100 - zeros) // 100 << 20
 
 
 @sandboxed

@@ -60,6 +60,7 @@ class Outbound final : public Migration {
   migration::Source& side() override { return core_; }
   void begin() override;
   void allow_handover() override;
+  void on_process_ended() override;
   void hold_handover(bool held) override;
   void greet(Socket& socket, const wire::Frame& hello);
 

@@ -88,6 +88,7 @@ void Host::begin_outbound(Guest& guest) {
   const MigrationPtr& outbound = guest.begin_outbound();
   migrations_[MigrationId(outbound->spec().id())] = outbound;
   set_tombstone(guest, outbound);
+  if (!guest.has_process()) outbound->on_process_ended();
   switchboard_.add(outbound);
   outbound->begin();
   // Promise 4: a move that an earlier agent began goes on under the last order that it had.

@@ -38,6 +38,8 @@ class Migration {
   virtual void allow_handover() {}
   // Makes a source wait again, though it was allowed to hand over.
   virtual void hold_handover(bool /*held*/) {}
+  // See Source::on_process_ended().
+  virtual void on_process_ended() {}
 
   // Only a destination implements these. refuse() has no effect once the guest has started.
   virtual void refuse(const wire::Reason& /*reason*/) {}

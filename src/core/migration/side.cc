@@ -181,7 +181,9 @@ bool Side::may_hand_over() const {
 Send& Side::send(uint32_t lane, Time now) {
   FERRY_CHECK(has_lane(lane));
   lanes_[lane]->sent_at = now;
-  return std::get<Send>(effects_.emplace_back(Send{.lane = {epoch(), lane}}));
+  Send& sent = std::get<Send>(effects_.emplace_back(Send{.lane = {epoch(), lane}}));
+  sent.message.set_source_has_no_process(has_no_process_);
+  return sent;
 }
 
 wire::Outcome Side::describe(wire::Outcome outcome, wire::Outcome::Result result,

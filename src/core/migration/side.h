@@ -73,6 +73,8 @@ class Side {
   bool holds_bulk_back(Time now) const {
     return now < bulk_held_until_ && patience_.is_overworked(now);
   }
+  // Every later frame will say so.
+  void say_there_is_no_process() { has_no_process_ = true; }
   // Does whatever the state now allows.
   virtual void advance(Time now) = 0;
   // What the source tells the destination of an overloaded path; see ration.h.
@@ -138,6 +140,7 @@ class Side {
   transport::Patience patience_;
   bool open_ = false;
   bool ended_ = false;
+  bool has_no_process_ = false;
   transport::Path path_;
   std::string forwarder_;  // the host that `path_` goes through, if any
   std::string last_failure_;

@@ -120,7 +120,7 @@ TEST_F(ShortHost, ASparseImageHoldsJustItsReservationWhateverBecomesOfItsPages) 
   const Image& image = add_image(8, /*dense=*/false);
   ASSERT_TRUE(image.reserve(100, {}, always));
   ASSERT_TRUE(write(image, 1) && write(image, 2) && write(image, 60));
-  ASSERT_TRUE(image.write({.zeros = {{0, 50}}, .touched = {{2, 40}, {59, 62}}}, {}));
+  ASSERT_TRUE(image.write({.zeros = {{0, 50}}, .touched = {{59, 62}, {2, 30}, {20, 40}}}, {}));
   EXPECT_EQ(pages_of(image), 100);
   image.spare_pages()->fill_hole([&] { return ::pwrite(image.fd(), "", 1, 45 * kPageBytes) == 1; });
   EXPECT_EQ(pages_of(image), 100);
@@ -137,9 +137,9 @@ TEST_F(ShortHost, ASparseImageThatNeedsEveryPageNeverGivesOneUp) {
   for (uint64_t page = 0; page < 10; ++page) ASSERT_TRUE(write(image, page));
   ASSERT_TRUE(image.reserve(image.pages(), {}, always));
   EXPECT_EQ(pages_of(image), image.pages());
-  ASSERT_TRUE(image.write({.zeros = {{1, 9}}, .touched = {{6, 8}, {2, 4}, {3, 5}}}, {}));
+  ASSERT_TRUE(image.write({.zeros = {{1, 9}}}, {}));
   image.free_spare_pages();
-  EXPECT_EQ(pages_of(image), image.pages() - 3);
+  EXPECT_EQ(pages_of(image), image.pages());
   for (uint64_t page = 0; page < 10; ++page) {
     EXPECT_EQ(image.bytes({page, page + 1}).back(), std::byte(page == 0 || page == 9)) << page;
   }
@@ -148,7 +148,7 @@ TEST_F(ShortHost, ASparseImageThatNeedsEveryPageNeverGivesOneUp) {
 TEST_F(ShortHost, APromiseOutlastsTheSparePagesThatOnceMadeItGood) {
   const Image& first = add_image(30, /*dense=*/false);
   ASSERT_TRUE(first.promise(first.pages()) && first.reserve(first.pages(), {}, always));
-  ASSERT_TRUE(first.write({.zeros = {{0, first.pages()}}}, {}));
+  ASSERT_TRUE(first.spare_pages()->make_hole(0, first.pages()));
   const Image& second = add_image(30);
   EXPECT_FALSE(second.promise(second.pages()));
   first.free_spare_pages();

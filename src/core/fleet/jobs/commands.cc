@@ -378,8 +378,17 @@ Reply relabel(Model& model, const Vm& vm, const Command::LabelVm& change) {
   return show(model, vm);
 }
 
+// Its destination waits for ever for such a guest, if its source could not take it back.
+bool hangs_as_it_loads(const Migration* move) {
+  const MigrationStatus& status = *move->status;
+  if (!status.in_flight() || !(status.committed || status.source_gone)) return false;
+  const auto* image = move->destination->image(move->spec.vm().vm(), move->spec.generation() + 1);
+  return image != nullptr && image->state() == wire::GuestReport::INCOMING &&
+         image->condition().trouble() == wire::GuestCondition::UNRESPONSIVE;
+}
+
 Reply destroy(Model& model, const Vm& vm) {
-  if (vm.status->moving) {
+  if (vm.status->moving && std::ranges::none_of(*vm.migrations, hangs_as_it_loads)) {
     return refuse(Error::conflict, "{} is migrating; try again when it has stopped", vm.name());
   }
   if (vm.status->state == api::Vm::conflict) {

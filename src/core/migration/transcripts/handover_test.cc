@@ -218,6 +218,21 @@ TEST_F(Handover, AGuestThatGotEveryPageWhileItLoadedIsNotGivenBackToADeadSource)
   EXPECT_TRUE(pair.destination_has_it_all());
 }
 
+TEST_F(Handover, AGuestIsNotGivenBackToASourceThatHasNoProcessEvenOnANewChannel) {
+  skip_to(is(Message::kStart));
+  pair.guests_answer = false;
+  pair.run(1s);
+  lose_the_channel();
+  pair.source->on_process_ended(pair.now);
+  for (int times = 0; times < 3; ++times) {
+    pair.destination->on_guest_answer({GuestRequest::kLoad, GuestAnswer::Kind::kOverdue});
+    pair.run(5s);
+  }
+  pair.guests_answer = true;
+  rest();
+  EXPECT_TRUE(pair.runs_on_destination);
+}
+
 TEST_F(Handover, ALargeStateCarriesOnFromWhereItsChannelBroke) {
   for (int number = 0; pair.state.size() < 3 * kMiB; ++number) pair.state += std::to_string(number);
   skip_to([](const auto& packet) { return packet.message.start().offset() == kMiB; });
