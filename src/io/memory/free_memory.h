@@ -16,8 +16,8 @@ struct Limit {
   uint64_t free_bytes = 0;  // with the caches that can be reclaimed, and without swap
 };
 
-// The machine's memory, and each cgroup that limits this process's, of version 1 or 2. It fails
-// if one can't be read. `root` holds proc/ and sys/.
+// The machine's memory, and then each cgroup that limits this process's, of version 1 or 2. It
+// fails if one can't be read. `root` holds proc/ and sys/.
 Result<std::vector<Limit>> read_limits(const std::filesystem::path& root = "/");
 
 // How many processes the kernel has killed for lack of memory since it booted, in any cgroup.

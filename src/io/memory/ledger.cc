@@ -51,7 +51,7 @@ Ledger& Ledger::of_this_process() {
   return *ledger;
 }
 
-Result<> Ledger::Account::promise(uint64_t pages) {
+Result<> Ledger::Account::promise(uint64_t pages, uint64_t foreign_pages) {
   const MutexLock lock(ledger_.mutex_);
   auto& promises = ledger_.promised_pages_;
   credit_pages_ = 0;
@@ -71,7 +71,8 @@ Result<> Ledger::Account::promise(uint64_t pages) {
   const Result<std::vector<Limit>> limits = ledger_.read_limits_();
   if (!limits) return fail_for_unknown_room(limits.error());
   for (const Limit& limit : *limits) {
-    const uint64_t spare = less(limit.free_bytes, margin_of(limit) + bytes_to_hold(owed));
+    const uint64_t kept = owed + (&limit == &limits->front() ? foreign_pages : 0);
+    const uint64_t spare = less(limit.free_bytes, margin_of(limit) + bytes_to_hold(kept));
     // Even a guest with no pages needs the margin, for its process.
     const uint64_t bytes = bytes_to_hold(pages == 0 ? 1 : needed);
     if (Result<> fits = check_fit(bytes, spare, limit.name); !fits) return fits;

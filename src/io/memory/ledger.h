@@ -27,8 +27,9 @@ class Ledger {
     ~Account() { withdraw(); }
 
     // Promises that the file may grow until it has so many pages, if every limit and its tmpfs have
-    // room for that beside the other promises.
-    Result<> promise(uint64_t pages);
+    // room for that beside the other promises. The machine must also keep `foreign_pages` for VMs
+    // that have no image, and are in no cgroup of ours.
+    Result<> promise(uint64_t pages, uint64_t foreign_pages = 0);
     // The same for a guest that runs already, and so may take them whether they fit or not.
     void owe(uint64_t pages);
     void withdraw();

@@ -19,3 +19,4 @@ ferry_program(ferry-agent
 
 ferry_test(cpu_budget_test cpu_budget_test.cc cpu_budget.cc LINKS ferry_base)
 ferry_test(reserving_mark_test reserving_mark_test.cc reserving_mark.cc LINKS ferry_memory)
+ferry_test(vm_processes_test vm_processes_test.cc vm_processes.cc LINKS ferry_wire)

@@ -22,7 +22,9 @@ void DomainLister::list(std::set<std::string> guests, OnAnswer on_answer) {
   if (!counts_processes()) return ask_libvirt(std::move(on_answer));
   scanner_.post([this, guests = std::move(guests), on_answer = std::move(on_answer)] {
     const auto found = VmProcesses::find("/", runtime_.options.count_vms == "network");
-    const auto add_them = [found, guests, on_answer](wire::Census census) {
+    const auto add_them = [this, found, guests, on_answer](wire::Census census) {
+      if (census.doubt().empty() || !census.domains().empty()) known_domains_ = census;
+      untouched_foreign_pages_ = found.count_untouched_pages(known_domains_);
       found.add_to(census, guests);
       on_answer(census);
     };

@@ -23,6 +23,8 @@ class DomainLister {
   bool may_have_other_vms() const { return counts_processes() || finds_libvirt(); }
   // Answers later, and not at all while libvirt hangs. Don't call it again before that.
   void list(std::set<std::string> guests, OnAnswer on_answer);
+  // The RAM that libvirt's domains may yet take, but for those whose RAM is an image.
+  uint64_t untouched_foreign_pages() const { return untouched_foreign_pages_; }
 
  private:
   void ask();
@@ -36,6 +38,8 @@ class DomainLister {
   Runtime& runtime_;
   std::optional<Process> process_;
   bool has_found_libvirt_ = false;
+  wire::Census known_domains_;  // from libvirt's last true answer
+  uint64_t untouched_foreign_pages_ = 0;
   Fd socket_;
   OnAnswer on_answer_;
   net::Reactor scanner_{"census"};  // reading another process's arguments can hang

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/files.h"
+#include "base/units.h"
 #include "wire/census.h"
 #include "wire/texts.h"
 
@@ -56,6 +57,16 @@ std::string domain_in(const std::string& arguments) {
   return wire::name_in_census(name);
 }
 
+uint64_t count_taken_pages(const fs::path& process) {
+  const Result<std::string> status = read_file(process / "status");
+  uint64_t kib = 0;
+  for (const std::string_view key : {"\nRssAnon:", "\nRssShmem:", "\nHugetlbPages:"}) {
+    const size_t at = status ? status->find(key) : std::string::npos;
+    if (at != std::string::npos) kib += std::strtoull(&(*status)[at + key.size()], nullptr, 10);
+  }
+  return kib * kKiB / kPageBytes;
+}
+
 // Each VM holds the module, even if its program is unknown to us or hidden from us.
 bool is_kvm_in_use(const fs::path& root) {
   return std::ranges::any_of(std::array{"kvm_intel", "kvm_amd"}, [&](const char* module) {
@@ -83,7 +94,7 @@ VmProcesses VmProcesses::find(const fs::path& root, bool only_own_network) {
     const std::string program = fs::path(arguments->substr(0, arguments->find('\0'))).filename();
     // libvirt starts a QEMU without a machine to ask what it can do.
     if (!is_hypervisor(program) || value_of(*arguments, "-machine").starts_with("none")) continue;
-    all.found_.push_back({process, program, domain_in(*arguments)});
+    all.found_.push_back({process, program, domain_in(*arguments), count_taken_pages(process)});
   }
   if (error) all.doubt_ = "can't list the host's processes: " + error.message();
   if (all.found_.empty() && !only_own_network && is_kvm_in_use(root)) {
@@ -92,11 +103,21 @@ VmProcesses VmProcesses::find(const fs::path& root, bool only_own_network) {
   return all;
 }
 
+uint64_t VmProcesses::count_untouched_pages(const wire::Census& census) const {
+  uint64_t pages = 0;
+  for (const wire::Census::Domain& domain : census.domains()) {
+    const auto process = std::ranges::find(found_, domain.name(), &Found::domain);
+    if (domain.under_ferry() || process == found_.end()) continue;
+    pages += domain.pages() - std::min(domain.pages(), process->taken_pages);
+  }
+  return pages;
+}
+
 void VmProcesses::add_to(wire::Census& census, std::set<std::string> guests) const {
   if (!census.doubt().empty()) return;  // any of them may be libvirt's
   census.set_doubt(wire::plain_text(doubt_));
   for (const wire::Census::Domain& domain : census.domains()) guests.insert(domain.name());
-  for (const auto& [folder, program, domain] : found_) {
+  for (const auto& [folder, program, domain, taken_pages] : found_) {
     if (guests.contains(domain) || !has_several_threads(folder)) continue;
     if (census.domains_size() == wire::kMostDomains) {
       return census.set_doubt("the host has more VMs than can be listed");

@@ -51,6 +51,21 @@ TEST_F(VmProcessesTest, EachVmThatLibvirtDoesNotListIsAdded) {
   EXPECT_THAT(names_after(VmProcesses::find(root, false)), ElementsAre("a,b", "qemu-kvm[14]"));
 }
 
+TEST_F(VmProcessesTest, OnlyTheUntouchedRamOfDomainsOutsideFerryIsCounted) {
+  for (const std::string number : {"10", "11"}) {
+    start(number, "qemu-system-x86_64 -name guest=" + number);
+    ASSERT_TRUE(
+        write_file(root / "proc" / number / "status",
+                   "Name:\tqemu\nRssAnon:\t  40 kB\nRssFile:\t 400 kB\nHugetlbPages:\t 80 kB\n",
+                   Readers::kOwner));
+    wire::Census::Domain& domain = *census.add_domains();
+    domain.set_name(number);
+    domain.set_pages(1000);
+    domain.set_under_ferry(number == "11");
+  }
+  EXPECT_EQ(VmProcesses::find(root, false).count_untouched_pages(census), 970);
+}
+
 TEST_F(VmProcessesTest, OneThatEndedBeforeLibvirtAnsweredIsNot) {
   start("10", "qemu-system-x86_64 -name guest=web");
   const VmProcesses found = VmProcesses::find(root, false);

@@ -261,5 +261,22 @@ TEST_F(DeadEnds, AGuestIsNotCreatedOnALaterBootOfItsHost) {
   EXPECT_TRUE(destination.images.empty());
 }
 
+TEST_F(DeadEnds, AGuestThatHangsAsItLoadsCanBeDeletedOnceItsSourceIsGone) {
+  rig.hosts.lanes_are_cut = true;
+  move_to("r0h1", "job");
+  rig.await("vm", Guest::INCOMING);
+  Guest& image = destination.images.at("vm").guest;
+  image.mutable_condition()->set_trouble(wire::GuestCondition::UNRESPONSIVE);
+  rig.run(1s);
+  const std::string deletion = "delete_vm: '" + rig.vm("vm").uid() + "'";
+  EXPECT_FALSE(rig.command(deletion).has_vm());
+  destination.lags = true;  // so it seems to heed no verdict
+  rig.hosts.power_off(source);
+  rig.hosts.power_on(source);
+  rig.run(1s);
+  ASSERT_EQ(rig.vm("vm").state(), api::Vm::migrating);
+  EXPECT_TRUE(rig.command(deletion).has_vm());
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing
