@@ -106,6 +106,22 @@ bool ControlBlock::is_offered(int fd) {
   return read_source_phase(fd) == migration::SourcePhase::kOffered;
 }
 
+ControlBlock::Arrival ControlBlock::judge_arrival(int fd) {
+  using enum migration::DestinationPhase;
+  Header copy{};
+  if (::pread(fd, &copy, sizeof copy, 0) != sizeof copy || !is_known_format(copy.format) ||
+      may_have_left(fd)) {
+    return Arrival::kOther;
+  }
+  const migration::DestinationRecord& move = copy.inbound;
+  if (move.phase != kPrepared && move.phase != kRefused && move.phase != kAborted) {
+    return Arrival::kStarted;  // the agent clears the phase of a move that has completed
+  }
+  if (!move.may_be_committed) return Arrival::kWentBack;
+  if (move.orphaned || move.cause == wire::HOST_GONE) return Arrival::kNeverStarts;
+  return move.phase == kAborted ? Arrival::kWentBack : Arrival::kUndecided;
+}
+
 std::string ControlBlock::latest_move(int fd) {
   Header copy{};
   if (::pread(fd, &copy, sizeof copy, 0) != sizeof copy) return "";

@@ -2,32 +2,25 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <google/protobuf/wrappers.pb.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 
-#include <array>
 #include <csignal>
 #include <thread>
 
 #include "base/clock.h"
 #include "base/files.h"
 #include "io/memory/control_block.h"
-#include "programs/guest/server.h"
 #include "programs/qemu/domain_xml.h"
+#include "programs/qemu/leftovers.h"
 #include "programs/qemu/rendezvous.h"
-#include "wire/packet.h"
 
 namespace ferry::qemu {
 namespace {
 
-constexpr int kKeepersControlBlockFd = STDERR_FILENO + 1;
 constexpr Duration kTimeToWriteDefinition = 2s;
 constexpr Duration kTimeToLock = 3s;
-constexpr Duration kIntervalWithoutLibvirt = 50ms;
 
 bool has_event(int fd, short event, int timeout_ms) {
   pollfd wanted{fd, event};
@@ -42,14 +35,13 @@ Fd lock_pin(const std::filesystem::path& path, int how) {
 
 }  // namespace
 
-Result<> ChangeGuard::pin(const libvirt::Handle& domain) {
-  if (keeper_ == 0 || ::waitpid(keeper_, nullptr, WNOHANG) != 0) {
-    keeper_ = 0;
-    if (const Result<> started = start_keeper(::virDomainGetID(domain.get())); !started) {
-      return started;
-    }
-    if (const Result<> shared = peer_ ? share_with_keeper(peer_) : Result<>(); !shared)
-      return shared;
+Result<> ChangeGuard::pin(const libvirt::Handle& domain, const std::string& tpm) {
+  if (!keeper_.is_running()) {
+    const std::string id = std::to_string(::virDomainGetID(domain.get()));
+    std::vector<std::string> words{kKeepersCommand, domain_, id};
+    if (!tpm.empty()) words.push_back("--tpm=" + tpm);
+    if (Result<> started = keeper_.start(std::move(words), host_); !started) return started;
+    if (Result<> shared = peer_ ? keeper_.share(peer_) : Result<>(); !shared) return shared;
   }
   if (!host_.can_pin()) return {};
   const std::filesystem::path path = host_.pin_of(domain_);
@@ -94,7 +86,7 @@ Result<> ChangeGuard::lock() {
     if (!has_a_worker_left(give_up_at)) {
       return fail("libvirtd has no worker to spare: raise its max_workers");
     }
-    if (const Result<> shared = share_with_keeper(caller); !shared) return shared;
+    if (const Result<> shared = keeper_.share(caller); !shared) return shared;
     peer_ = std::move(caller);
     return {};
   }
@@ -109,16 +101,6 @@ bool ChangeGuard::has_a_worker_left(Time give_up_at) const {
     if (domain) std::ignore = libvirt::local_xml(*domain);
   });
   return answer.wait_for(give_up_at - now()) == std::future_status::ready;
-}
-
-// The keeper never reads this packet, so the connection stays open until the keeper ends.
-Result<> ChangeGuard::share_with_keeper(const Fd& peer) const {
-  google::protobuf::StringValue packet;
-  packet.set_value(domain_);
-  if (wire::send_packet(lifeline_.get(), packet, std::array{peer.get()}) == wire::Transfer::kDone) {
-    return {};
-  }
-  return fail("the process that keeps the domain locked has ended");
 }
 
 bool ChangeGuard::can_set_definition_aside() const {
@@ -175,69 +157,19 @@ void ChangeGuard::lift() {
   host_.remove_pin(domain_);
   pin_ = Fd();
   peer_ = Fd();
-  if (keeper_ == 0) return;
-  ::kill(keeper_, SIGKILL);
-  ::waitpid(std::exchange(keeper_, 0), nullptr, 0);
-  lifeline_ = Fd();
+  if (!keeper_.dismiss()) return;
   if (migration_.valid()) std::exchange(migration_, {}).wait_for(kTimeToLock);
 }
 
-Result<> ChangeGuard::start_keeper(unsigned id) {
-  std::array ends{-1, -1};
-  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-    return fail_with_errno("can't make a socket");
-  }
-  const Fd input(ends[0]);
-  lifeline_ = Fd(ends[1]);
-
-  std::vector<std::string> words = host_.to_arguments();
-  words.insert(words.begin(), {"ferry-qemu", kKeepersCommand, domain_, std::to_string(id)});
-  std::vector<char*> pointers(words.size() + 1);
-  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
-
-  posix_spawn_file_actions_t files;
-  ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, input.get(), STDIN_FILENO);
-  ::posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
-  ::posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
-  ::posix_spawn_file_actions_adddup2(&files, guest::kControlBlockFd, kKeepersControlBlockFd);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, kKeepersControlBlockFd + 1);
-  posix_spawnattr_t how;
-  ::posix_spawnattr_init(&how);
-  ::posix_spawnattr_setflags(&how, POSIX_SPAWN_SETSID);
-  // This is the same program, even if the package has been replaced since we started.
-  const int error =
-      ::posix_spawn(&keeper_, "/proc/self/exe", &files, &how, pointers.data(), environ);
-  ::posix_spawnattr_destroy(&how);
-  ::posix_spawn_file_actions_destroy(&files);
-  if (error == 0) return {};
-  keeper_ = 0;
-  errno = error;
-  return fail_with_errno("can't start a process");
-}
-
-void ChangeGuard::outlast(unsigned id) {
-  while (!has_event(STDIN_FILENO, POLLHUP, -1)) {
-  }
+void ChangeGuard::outlast(unsigned id, const std::string& tpm) {
+  Keeper::await_end_of_ferry_qemu();
   pin_ = lock_pin(host_.pin_of(domain_), LOCK_SH);
-  const std::optional<libvirt::Handle> domain = await_end_of(id);
-  if (domain) {
-    finish_departure(*domain, memory::ControlBlock::has_completed_its_move(kKeepersControlBlockFd));
-  }
-  ::recv(STDIN_FILENO, nullptr, 0, MSG_DONTWAIT);  // which drops the lock's connection
+  const std::optional<libvirt::Handle> domain = Keeper::await_end(host_, domain_, id);
+  const bool has_arrived = memory::ControlBlock::has_completed_its_move(Keeper::kControlBlockFd);
+  const bool is_finished = domain && finish_departure(*domain, has_arrived);
+  Keeper::drop_shared();  // the lock's connection
   clear_away(domain);
-}
-
-// An enrolled VM outlives its ferry-qemu, so only libvirt's own word shows that the copy has ended.
-std::optional<libvirt::Handle> ChangeGuard::await_end_of(unsigned id) const {
-  for (;; std::this_thread::sleep_for(kIntervalWithoutLibvirt)) {
-    const Result<libvirt::Connection> connection = libvirt::connect(host_.libvirt);
-    for (; connection; std::this_thread::sleep_for(5ms)) {
-      libvirt::Lookup found = libvirt::look_up(connection->get(), domain_);
-      if (!found) break;
-      if (!*found || ::virDomainGetID((*found)->get()) != id) return std::move(*found);
-    }
-  }
+  if (has_arrived && !is_finished && !tpm.empty()) erase_tpm(host_, tpm);
 }
 
 // If libvirt fails meanwhile, the pin stays, and clear_abandoned() tries again.

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/fd.h"
 #include "programs/qemu/host_settings.h"
+#include "programs/qemu/keeper.h"
 #include "programs/qemu/libvirt.h"
 
 namespace ferry::qemu {
@@ -31,7 +32,8 @@ class ChangeGuard {
 
   // Call them in this order. Each may be repeated, which replaces a keeper that has been killed.
   // Without the right to make a pin we go on, since a VM's process can't be given that later.
-  Result<> pin(const libvirt::Handle& domain);
+  // `tpm` is the domain's UUID if it has a TPM, and otherwise empty.
+  Result<> pin(const libvirt::Handle& domain, const std::string& tpm);
   Result<> lock();
   Result<> set_definition_aside();
   // Undoes all three.
@@ -45,14 +47,11 @@ class ChangeGuard {
   // it. One with a TPM is left alone, unless the VM is known to have arrived elsewhere.
   bool finish_departure(const libvirt::Handle& domain, bool has_arrived = false) const;
   // The keeper's whole work. `id` is libvirt's for the copy.
-  void outlast(unsigned id);
+  void outlast(unsigned id, const std::string& tpm);
   // Finishes that work for any keeper that was killed after its ferry-qemu could replace it.
   static void clear_abandoned(const HostSettings& host);
 
  private:
-  Result<> start_keeper(unsigned id);
-  Result<> share_with_keeper(const Fd& peer) const;
-  std::optional<libvirt::Handle> await_end_of(unsigned id) const;
   void clear_away(const std::optional<libvirt::Handle>& domain);
   bool has_a_worker_left(Time give_up_at) const;
 
@@ -60,9 +59,8 @@ class ChangeGuard {
   const std::string domain_;
   Fd pin_;
   bool has_set_aside_ = false;
-  pid_t keeper_ = 0;
-  Fd lifeline_;  // the other end is the keeper's standard input
-  Fd peer_;      // the migration lasts while this connection of libvirtd's stays open and mute
+  Keeper keeper_;
+  Fd peer_;  // the migration lasts while this connection of libvirtd's stays open and mute
   std::future<Result<>> migration_;
 };
 

@@ -7,6 +7,7 @@
 #include "base/files.h"
 #include "programs/qemu/autostart_watch.h"
 #include "programs/qemu/domain.h"
+#include "programs/qemu/leftovers.h"
 
 namespace ferry::qemu {
 namespace {
@@ -69,7 +70,8 @@ Result<> Domain::make_way(const libvirt::Connection& connection,
     if (replaced) break;
     if ((is_off && !was_leaving) || now() > give_up_at) return replaced;
   }
-  return check_variables_are_its_own(connection.get(), description);
+  const Result<> erased = finish_erasing_tpm(connection.get(), uuid_of(description.live));
+  return erased ? check_variables_are_its_own(connection.get(), description) : erased;
 }
 
 // For a domain of our name that is off. Only an earlier definition of this very VM gives way.
@@ -91,6 +93,22 @@ Result<> Domain::replace(const libvirt::Handle& old, const std::string& uuid) co
   const Result<> gone = identity_.incoming ? undefine(old, *xml) : Result<>();
   if (gone) return {};
   return fail("this host has an old definition of it, which can't be removed: " + gone.error());
+}
+
+// The source may forget the domain before this host's libvirt has it, since that may be down.
+Result<> Domain::prepare_for_early_end(const libvirt::Handle& copy, const std::string& xml,
+                                       const Fd& turn) {
+  Leftovers left{.domain = identity_.vm.value,
+                 .id = ::virDomainGetID(copy.get()),
+                 .uuid = uuid_of(xml),
+                 .has_tpm = !tpm_folder_of(xml).empty(),
+                 .has_autostart = owes_autostart_,
+                 .late_definition = file_for(xml, fmt::format("late-{}.xml", unix_time() / 1s))};
+  if (!undefined_.empty()) {
+    left.definition = file_for(undefined_, "offered.xml");
+    if (Result<> saved = save(undefined_, owes_autostart_, "offered.xml"); !saved) return saved;
+  }
+  return left.entrust_to(arrivals_keeper_, turn, host_);
 }
 
 void Domain::follow_ended_process(const std::string& description) {
@@ -234,11 +252,14 @@ void Domain::act_as_forgotten() {
   obstacles_ = has_ended_ ? "" : "libvirt has dropped it from its list: restart libvirtd";
 }
 
+std::filesystem::path Domain::file_for(const std::string& xml, std::string_view suffix) const {
+  return definitions_ / fmt::format("{}.{}.{}", identity_.vm.value, uuid_of(xml), suffix);
+}
+
 // The copy is for an operator, should a host fail in mid-move.
 Result<> Domain::save(const std::string& definition, bool autostart,
                       std::string_view suffix) const {
-  const std::filesystem::path file =
-      definitions_ / fmt::format("{}.{}.{}", identity_.vm.value, uuid_of(definition), suffix);
+  const std::filesystem::path file = file_for(definition, suffix);
   const std::string text = definition + (autostart ? "<!-- It had autostart. -->\n" : "");
   if (read_file(file).value_or("") == text) return {};
   if (Result<> written = write_file(file, text, Readers::kOwner); !written) return written;
