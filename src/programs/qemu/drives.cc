@@ -1,10 +1,24 @@
 #include "programs/qemu/drives.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 namespace ferry::qemu::drives {
+namespace {
+
+// Of that node of `query-blockstats`, and of all beneath it.
+std::string names_from(const Json& top) {
+  std::string names;
+  for (std::vector<const Json*> left{&top}; !left.empty();) {
+    const Json& node = *left.back();
+    left.pop_back();
+    if (node.is_null()) continue;
+    names += text_at(node, "/node-name") + " ";
+    left.insert(left.end(), {&json_at(node, "/parent"), &json_at(node, "/backing")});
+  }
+  return names;
+}
+
+}  // namespace
 
 bool has_block_job(Qmp& qemu) {
   return !items_at(qemu.call("query-block-jobs").value_or(nullptr), "").empty();
@@ -59,14 +73,11 @@ std::vector<int64_t> sizes(Qmp& qemu) {
   return all;
 }
 
+// libvirt gives each file that it adds a node of a new name.
 std::string summary(Qmp& qemu) {
   std::string text;
-  const Json listed = qemu.call("query-block").value_or(nullptr);
-  for (const Json& drive : items_at(listed, "")) {
-    text += fmt::format("{} {} {}\n", text_at(drive, "/inserted/node-name"),
-                        text_at(drive, "/inserted/file"),
-                        number_at(drive, "/inserted/backing_file_depth"));
-  }
+  const Json listed = qemu.call("query-blockstats").value_or(nullptr);
+  for (const Json& drive : items_at(listed, "")) text += names_from(drive) + "\n";
   return text;
 }
 

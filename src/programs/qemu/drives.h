@@ -16,7 +16,8 @@ Result<std::vector<std::string>> writable_nodes(Qmp& qemu);
 Result<> flush(Qmp& qemu, const std::vector<std::string>& nodes);
 // The XML has no sizes, and a destination's SCSI disk keeps the one that it had at QEMU's start.
 std::vector<int64_t> sizes(Qmp& qemu);
-// It differs whenever a drive has other files.
+// It differs whenever a drive has other files. Only this and has_block_job() are fit to be asked
+// often: for the others QEMU waits for the storage, and the whole VM stands still meanwhile.
 std::string summary(Qmp& qemu);
 // QEMU gives only the path by which it opened each file, and paths can trade places later. So a
 // node that is in `known` keeps what its path led to then. There must be no block job: QEMU 7.2
