@@ -7,7 +7,6 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
-#include <sys/un.h>
 
 #include <sstream>
 
@@ -16,6 +15,7 @@
 #include "io/memory/shared_file.h"
 #include "programs/qemu/backends.h"
 #include "programs/qemu/enrolled/blocks.h"
+#include "programs/qemu/enrolled/descriptors.h"
 #include "programs/qemu/process.h"
 
 namespace ferry::qemu::enrolled {
@@ -25,12 +25,6 @@ constexpr int kPatienceMs = 4000;
 constexpr int kStateFdSet = 0xfe77;  // libvirt counts its own from zero
 constexpr const char* kHoldFdName = "ferry-hold";
 
-uint64_t number_in_status(int64_t thread, const std::string& label) {
-  const std::string status = read_file(fmt::format("/proc/{}/status", thread)).value_or("");
-  const size_t at = status.find("\n" + label + ":");
-  return at == std::string::npos ? 0 : std::strtoull(&status[at + label.size() + 2], nullptr, 10);
-}
-
 std::vector<std::string> arguments_of(pid_t pid) {
   std::istringstream all(read_file(fmt::format("/proc/{}/cmdline", pid)).value_or(""));
   std::vector<std::string> arguments;
@@ -38,36 +32,9 @@ std::vector<std::string> arguments_of(pid_t pid) {
   return arguments;
 }
 
-// Only QEMU's user may list its descriptors, so this tries each number. It gives -1 for none.
-int find_descriptor(pid_t pid, int pidfd, const std::function<bool(const Fd&)>& is_wanted) {
-  const auto count = static_cast<int>(number_in_status(pid, "FDSize"));
-  for (int number = 0; number < count; ++number) {
-    if (const Fd copy = memory::copy_descriptor_of(pidfd, number); copy && is_wanted(copy)) {
-      return number;
-    }
-  }
-  return -1;
-}
-
-// Nothing unless it is a Unix socket that has this end.
-std::optional<std::string> path_of(const Fd& socket, decltype(::getsockname) get_name) {
-  sockaddr_un address{};
-  socklen_t size = sizeof address - 1;
-  if (get_name(socket.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0 ||
-      address.sun_family != AF_UNIX) {
-    return std::nullopt;
-  }
-  return address.sun_path;
-}
-
 bool leads_to_lock_manager(const Fd& socket) {
   const std::string peer = path_of(socket, ::getpeername).value_or("");
   return peer.ends_with("/virtlockd-sock") || peer.ends_with("/sanlock.sock");
-}
-
-bool leads_to_libvirt(const Fd& socket) {
-  return path_of(socket, ::getsockname).value_or("").ends_with("/monitor.sock") &&
-         path_of(socket, ::getpeername);
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include "programs/guest/server.h"
+#include "programs/qemu/enrolled/libvirts_end.h"
 #include "programs/qemu/libvirt.h"
 #include "programs/qemu/pending_reboot.h"
 
@@ -19,16 +21,37 @@ class Relay {
       : uri_(std::move(uri)), name_(std::move(name)), events_(std::move(events)) {}
 
   Result<std::string> pass(const std::string& request, int fd) {
-    if (!domain_ || ::virConnectIsAlive(::virDomainGetConnect(domain_.get())) != 1) {
+    if (!is_connected()) {
       if (const Result<> connected = connect(); !connected) return fail(connected.error());
     }
+    Fd end = copy_libvirts_end();
     char* answer = nullptr;
     ::virDomainQemuMonitorCommandWithFiles(domain_.get(), request.c_str(), fd >= 0 ? 1 : 0, &fd,
                                            nullptr, nullptr, &answer, 0);
-    return libvirt::take(answer);
+    Result<std::string> text = libvirt::take(answer);
+    has_reached_qemu_ = text.has_value();
+    if (!text && end && end_ && !is_connected())
+      std::move(*end_).keep_until_answered(std::move(end));
+    return text;
   }
 
  private:
+  bool is_connected() const {
+    return domain_ && ::virConnectIsAlive(::virDomainGetConnect(domain_.get())) == 1;
+  }
+
+  // None before the enrolment. The search takes a while, so it is given up once it has failed
+  // although this libvirtd was connected.
+  Fd copy_libvirts_end() {
+    if (!end_ && looks_for_end_) {
+      if (const Result<memory::ForeignRam> qemu = memory::ForeignRam::open(guest::kImageFd)) {
+        end_ = LibvirtsEnd::find(*qemu);
+        looks_for_end_ = !has_reached_qemu_;
+      }
+    }
+    return end_ ? end_->copy() : Fd();
+  }
+
   Result<> connect() {
     Result<libvirt::Handle> found = libvirt::find(uri_, name_);
     if (!found) return fail(found.error());
@@ -43,6 +66,9 @@ class Relay {
       return libvirt::check(-1);
     }
     domain_ = std::move(*found);
+    end_.reset();
+    looks_for_end_ = true;
+    has_reached_qemu_ = false;
     // Before our first command, since libvirt writes its status when it taints the domain.
     if (const std::optional<Duration> age =
             least_age_of_pending_reboot(status_file_of(uri_, name_))) {
@@ -76,6 +102,9 @@ class Relay {
   const std::string name_;
   const Fd events_;
   libvirt::Handle domain_;
+  std::optional<LibvirtsEnd> end_;
+  bool looks_for_end_ = true;
+  bool has_reached_qemu_ = false;  // by the last command
 };
 
 }  // namespace
