@@ -1,6 +1,7 @@
 #include "programs/qemu/enrolled/life.h"
 
 #include "base/clock.h"
+#include "base/files.h"
 #include "programs/qemu/driver.h"
 #include "programs/qemu/ending.h"
 #include "programs/qemu/enrolled/monitor.h"
@@ -31,6 +32,7 @@ void Life::on_event(const Json& event) {
   } else if (name == kMissedRebootEvent) {
     may_reboot_until_ = now() - number_at(event, "/data/ago_ms") * 1ms + kTimeToPowerOff;
     may_reboot_again_until_ = now() + kTimeToPowerOff;
+    if (!read_file(status_file_)) limit_wait_for_reboot();
   } else if (name == "RESET") {
     if (now() >= rebooted_at_ + kResetsOfOneReboot) {
       rebooted_at_ = now();
@@ -55,6 +57,11 @@ void Life::on_event(const Json& event) {
   look_at_ = {};
 }
 
+// The reset that ends the wait may have come while no events were heard.
+void Life::limit_wait_for_reboot() {
+  notes_.powers_off_by = std::min(notes_.powers_off_by, now() + kTimeToPowerOff);
+}
+
 bool Life::is_look_due() const { return now() >= look_at_; }
 
 Result<> Life::look() {
@@ -73,6 +80,9 @@ Result<> Life::look() {
   if (Result<> savable = check_savable(monitor_, state_, pages_); !savable) return savable;
   // If its move were aborted, only running the VM would give QEMU its disks back.
   if (!runs()) return fail("it must run for its first move: see `virsh domstate --reason`");
+  if (notes_.powers_off_by == Time::max() && !least_age_of_pending_reboot(status_file_)) {
+    limit_wait_for_reboot();
+  }
   if (Result<> free = check_button(notes_.powers_off_by); !free) return free;
   if (now() < may_reboot_until_ ||
       (now() < may_reboot_again_until_ && may_have_heard_its_button())) {

@@ -33,6 +33,7 @@ class Life {
   Result<std::string> judge_end(const std::function<Result<libvirt::Handle>()>& find_domain);
 
  private:
+  void limit_wait_for_reboot();
   bool may_have_heard_its_button();
   bool may_be_in_firmware();
 
