@@ -141,7 +141,7 @@ Result<> ForeignQemu::hold() {
 
 // libvirtd 9.0 crashes if it hears of a dump's end while it has no long job for the domain. The
 // handover's lock is one, but a libvirtd that has restarted has lost that. The job must be
-// ours: only the hold has kept a save or a dump from a QEMU that lacks its disks.
+// ours, or a backup: only the hold has kept a save or a dump from a QEMU that lacks its disks.
 Result<> ForeignQemu::release(const std::function<Result<libvirt::Handle>()>& find_domain,
                               libvirt::Handle& long_job) {
   const Result<Json> dump = monitor_.call("query-dump");
@@ -155,7 +155,9 @@ Result<> ForeignQemu::release(const std::function<Result<libvirt::Handle>()>& fi
     if (job.type == VIR_DOMAIN_JOB_NONE) {
       if (Result<> begun = libvirt::begin_migration(*domain); !begun) return begun;
       long_job = std::move(*domain);
-    } else if (libvirt::job_operation(*domain) != VIR_DOMAIN_JOB_OPERATION_MIGRATION_OUT) {
+    } else if (const int kind = libvirt::job_operation(*domain);
+               kind != VIR_DOMAIN_JOB_OPERATION_MIGRATION_OUT &&
+               kind != VIR_DOMAIN_JOB_OPERATION_BACKUP) {
       return fail("libvirt is busy with the domain");
     }
   }
