@@ -6,7 +6,7 @@
 
 **Cause.** `timegm` corrects a date, the change lacked a new job's check, the wait overflowed, a move's event named only its source, and nothing caught a failed print.
 
-**Fix.** One `parse_time` refuses such a date, also as a token's last day. One `check_window` serves both requests. `from_seconds` saturates. The event has a `destination`. A failed print is an error.
+**Fix.** One `parse_time` refuses such a date, also as a token's last day. One `check_window` serves both requests, but a change may still close a window at once: the first draft refused that too, and a test that halts a job so failed. `from_seconds` saturates. The event has a `destination`. A failed print is an error.
 
 **Tests.** `small_slips_of_the_client`, in five forms.
 

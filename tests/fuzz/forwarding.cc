@@ -23,7 +23,8 @@ void fuzz_requests(Input& input) {
     good.set_pass(transport::make_pass(key, caller, good.source(), good.source_address()));
     wire::LaneMessage::Forward request = good;
     input.mutate(request);
-    good.set_urgent(request.urgent());
+    good.set_urgent(request.urgent());  // a pass leaves these two to its holder
+    good.set_only_asks(request.only_asks());
     for (size_t tries = input.below(40); tries > 0; --tries) {
       if (!forwarding.admit(key, caller, request)) break;
       FERRY_CHECK(request.SerializeAsString() == good.SerializeAsString());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/clock.h"
 #include "base/text.h"
 #include "programs/controller/api/handlers.h"
 #include "programs/controller/api/requests.h"
@@ -150,10 +151,12 @@ void change_job(const CallPtr& call) {
       return call->refuse(400, "only a rolling job has limits on its hosts and their patches");
     }
     const api::JobRequest& request = job.request();
-    const Result<> window =
-        check_window(change->has_not_before() ? change->not_before() : request.not_before(),
-                     change->has_not_after() ? change->not_after() : request.not_after());
-    if (!window && (change->has_not_before() || change->has_not_after())) {
+    const double not_after = change->has_not_after() ? change->not_after() : request.not_after();
+    const Result<> window = check_window(
+        change->has_not_before() ? change->not_before() : request.not_before(), not_after);
+    // To close the window at once is a way to halt a job, even one that has yet to begin.
+    if (!window && not_after > unix_seconds() &&
+        (change->has_not_before() || change->has_not_after())) {
       return call->refuse(422, window.error());
     }
     const bool bears_on_racks =
