@@ -48,7 +48,9 @@ void Host::obey(const wire::Orders& orders) {
   for (const std::string& receipt : orders.acknowledged_outcomes()) outcomes_.acknowledge(receipt);
   if (orders.is_recorded()) state_.set_roll_may_open(orders.roll_may_open());
   state_.adopt_level(orders.adopt_level());
-  state_.set_service(orders.service(), orders.closed_at());
+  if (!orders.unless_called_safe() || !state_.report().stays_closed()) {
+    state_.set_service(orders.service(), orders.closed_at());
+  }
   for (const auto& order : orders.remove()) remove(order);
   for (const auto& order : orders.create()) create(order);
   for (const auto& order : orders.verify()) verify(order);

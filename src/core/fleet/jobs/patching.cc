@@ -15,15 +15,16 @@ namespace {
 using Request = api::JobRequest;
 using Run = Attempt::Run;
 
-// A level may change for many reasons, so that says nothing of a patch that a command applies.
+// A level may change for many reasons, so that says nothing of a patch that a command applies, or
+// of a host that has not been called safe.
 bool shows_patch(const Job& job, const Host& host) {
   const Request& request = job.request();
   if (host.report->level_has_changed()) return false;
   const std::string& level = host.report->patch_level();
   const std::string& at_first = host.attempt().first_level;
   if (!request.patch_level().empty()) return host.shows_level(request.patch_level());
-  return !job.record->has_patch_command() && !level.empty() && !at_first.empty() &&
-         level != at_first;
+  return !job.record->has_patch_command() && host.report->stays_closed() && !level.empty() &&
+         !at_first.empty() && level != at_first;
 }
 
 bool has_failed(const Host& host) { return host.holds().has(Hold::kFailure); }
@@ -187,6 +188,9 @@ void advance_patching(Model& model, const Job& job, const Host& host) {
     }
     return transition(model, host, Turn::kRefill);
   }
+  // With no command, "safe to reboot" starts the patch, so a roll that has stopped withholds it.
+  if (!has_command) model.recheck_orders(host);
+  if (step == Run::kAsked && job.is_stopped()) model.edit(host).attempt.visit.run = Run::kNotAsked;
   const bool is_vouched_for = host.visit().vouched.has_value();
   if (step == Run::kNotAsked && !is_vouched_for && status.rebooted_for_patch &&
       (has_command || report.safe_to_reboot())) {
@@ -200,6 +204,7 @@ void advance_patching(Model& model, const Job& job, const Host& host) {
   const std::string& level = goes_by_file ? report.level_in_file() : report.patch_level();
   const bool has_level = wanted.empty() || level == wanted;
   const bool has_ended = has_patch_ended(model, job, host);
+  if (is_vouched_for && is_to_adopt_level(host)) return;
   if (is_vouched_for || (has_ended && has_level)) {
     if (!is_vouched_for || !has_command) note_patch_time(model, job, host);
     transition(model, host, Turn::kPatchEnded);

@@ -62,7 +62,12 @@ Reply steer(Model& model, const Job& job, api::Job::State state) {
   }
   records::Job& record = model.edit(job);
   record.mutable_view()->clear_halted();
-  if (state == api::Job::running) record.set_store(model.leadership.store);
+  if (state == api::Job::running && record.store() != model.leadership.store) {
+    record.set_store(model.leadership.store);
+    for (const Host* host : job.status->hosts) {  // their deadlines begin again
+      if (is_down(*host)) model.edit(*host).attempt.visit.since = model.awake();
+    }
+  }
   set_state(model, job, state);
   return show(model, job);
 }

@@ -65,7 +65,8 @@ HostStatus Judge::status_of(const Host& host) const {
       (!status.job ||
        (in_roll && (phase == Phase::WAITING || phase == Phase::DONE || phase == Phase::FAILED)));
 
-  status.reopening = intent.reopen && seen.uncordoned_as_of < intent.reopened_at;
+  status.reopening = intent.reopen && seen.uncordoned_as_of < intent.reopened_at &&
+                     (!report.stays_closed() || host.may_open_though_safe());
   const bool may_reopen = status.reopening || seen.as_of < intent.reopened_at;
   status.blocker = wire::reboot_blocker(report);
   status.has_unknown_domains = report.census().domains_size() > 0;
@@ -173,6 +174,10 @@ std::string Judge::explain_state(const Host& host) const {
   if (host.holds().has(Hold::kOperator)) return host.holds()[Hold::kOperator].reason;
   if (state == api::patching && host.phase() == Phase::CHECKING)
     return "its health is being checked";
+  if (state == api::patching && status.job && status.job->is_stopped() && status.safe_to_reboot &&
+      !model_.settings.patch_command) {
+    return "its roll has stopped, so don't patch it now";
+  }
   if (state == api::cordoned && host.report->stays_closed()) {
     return "it has rebooted since it was called safe; uncordon it if it is ready for guests";
   }

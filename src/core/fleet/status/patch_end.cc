@@ -64,7 +64,10 @@ std::string why_patch_has_not_ended(const Model& model, const Job& job, const Ho
 
 bool is_to_adopt_level(const Host& host) {
   const Job* job = host.status->job;
-  return job && host.visit().run == Run::kSettled && !host.report->level_in_file().empty() &&
+  // An operator may vouch for a host before its agent has read the file.
+  const bool has_ended = host.visit().run == Run::kSettled || host.visit().vouched ||
+                         (host.phase() == Phase::DONE && !host.findings().had_level);
+  return job && has_ended && !host.report->level_in_file().empty() &&
          host.report->level_in_file() == job->request().patch_level();
 }
 

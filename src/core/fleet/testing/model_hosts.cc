@@ -72,7 +72,8 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
     self.clear_level_has_changed();
     self.clear_level_in_file();
   }
-  if (orders.service() != wire::Orders::UNCHANGED) {
+  if (orders.service() != wire::Orders::UNCHANGED &&
+      !(orders.unless_called_safe() && self.stays_closed())) {
     self.set_cordoned(orders.service() != wire::Orders::IN_SERVICE);
     host.draining = orders.service() == wire::Orders::DRAINING;
     if (!self.cordoned()) self.set_safe_to_reboot(false);

@@ -11,10 +11,11 @@ MoveCommands::MoveCommands(const Services& services, net::EventLoop& loop,
                            std::function<bool()> may_act)
     : services_(services), loop_(loop), may_act_(std::move(may_act)) {}
 
-void MoveCommands::run(HostCommand& command, HostCommand::Target target, Done done) {
+void MoveCommands::run(HostCommand& command, HostCommand::Target target, Done done,
+                       std::function<bool()> is_wanted) {
   const std::string guest = target.cell.value + "/" + target.vm;  // two cells may use one name
   std::deque<Run>& runs = runs_[guest];
-  runs.push_back({&command, std::move(target), std::move(done)});
+  runs.push_back({&command, std::move(target), std::move(done), std::move(is_wanted)});
   if (runs.size() > 1) return;
   idle_.push_back(guest);
   timer_.after(0s, [this] { advance(); });
@@ -38,6 +39,7 @@ void MoveCommands::advance() {
 
 void MoveCommands::start(const std::string& guest, const PatchLocks::Lock& lock) {
   const Run& run = runs_.at(guest).front();
+  if (run.is_wanted && !run.is_wanted()) return finish(guest);
   if (!may_act_() || run.command->room() == 0) {
     idle_.push_front(guest);
     return timer_.after(kInterval, [this] { advance(); });

@@ -21,13 +21,16 @@ class MoveCommands : public std::enable_shared_from_this<MoveCommands> {
 
   MoveCommands(const Services& services, net::EventLoop& loop, std::function<bool()> may_act);
 
-  void run(HostCommand& command, HostCommand::Target target, Done done);
+  // If `is_wanted` is false when its turn comes, the run is dropped, and has no result.
+  void run(HostCommand& command, HostCommand::Target target, Done done,
+           std::function<bool()> is_wanted = {});
 
  private:
   struct Run {
     HostCommand* command;
     HostCommand::Target target;
     Done done;
+    std::function<bool()> is_wanted;
   };
 
   void advance();
