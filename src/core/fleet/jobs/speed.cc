@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kTimeToShowSpeed = 3s;
 constexpr double kMuchSlower = 10;
 constexpr double kWorthRecording = 1.1;
+constexpr Duration kTimeToAverage = 1s;
 constexpr double kRatesVary = 1.5;  // between two readings of one link
 // A patch is taken to be quick if so many hosts have been quick with it, for each that has not.
 constexpr size_t kQuickForEachOther = 8;
@@ -47,8 +48,12 @@ void judge(Model& model, const Host& host) {
 void weigh_rate(Model& model, const Host& host, const std::vector<const Host*>& peers, double rate,
                 Duration elapsed) {
   Host::Watch& watch = host.watch;
-  watch.best_rate = std::max(watch.best_rate, rate);
   watch.measured_for += elapsed;
+  // Reports that come in a bunch make one reading far too high, which must not clear a patch.
+  const Duration span = std::min(watch.measured_for, kTimeToAverage);
+  const double weight = elapsed < span ? to_seconds(elapsed) / to_seconds(span) : 1;
+  watch.recent_rate += weight * (rate - watch.recent_rate);
+  watch.best_rate = std::max(watch.best_rate, host.may_have_patch() ? watch.recent_rate : rate);
   const double before = host.attempt().before.rate;
   if (!host.may_have_patch() || rate * kMuchSlower >= before) {
     watch.slow_with.clear();

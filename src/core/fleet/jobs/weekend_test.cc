@@ -137,6 +137,20 @@ TEST(SlowSources, OneThatCannotBeTestedIsBlamedOnlyIfThePatchHasBeenQuickOnManyH
   }
 }
 
+TEST(SlowSources, ReportsThatComeInABunchMakeNoHostSeemQuick) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Rig rig(1, 4, 1024, {}, seed);
+    rig.hosts.pages_per_step = kPagesPerStep;
+    for (auto& [name, host] : rig.hosts.hosts) {
+      host.self.set_link_mbit(kLinkMbit);
+      if (name != "r0h0") rig.create(name, name, name == "r0h1" ? 1024 : 768);
+    }
+    rig.hosts["r0h1"].slowdown = 20;
+    rig.submit(kRoll + std::string("max_hosts_down: 1"));
+    EXPECT_TRUE(rig.run_until([&] { return rig.job().halted(); }, 600s)) << seed;
+  }
+}
+
 // It was quick once, and its last guest takes less time than a path needs to be called slow.
 TEST(SlowSources, OneWhoseTestIsTooShortIsBlamedIfThePatchHasBeenQuickOnManyHosts) {
   Rig rig(1, 13, 1024);
