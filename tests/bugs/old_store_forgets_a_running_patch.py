@@ -7,6 +7,7 @@ Scene: the backup is from before the roll, and the patch command runs throughout
 - `old_disks`: there are three controllers. The one that began the run is frozen while all three members go back to old disks.
 - `twice`: there are three controllers, which are all restarted while the store is restored. The roll is submitted again, as the runbook says,
   and a leader on another machine starts a second run for the host beside the first.
+- `owner_down`: likewise, but the one that began the run is still down when the host is uncordoned.
 With `control` no controller is restarted or frozen.
 
 Cause: PatchLocks::take_turn (controller/services/patch_locks.cc) writes a lock again only from its memory, and tries the local lock only for hosts that it has a key for.
@@ -23,7 +24,9 @@ from fleet import Fleet, main, shell_script, until, within
 from tests.lab import sandbox
 
 
-FORM = next((word for word in ("old_disks", "twice") if word in sys.argv), "restarted")
+FORM = next(
+    (word for word in ("old_disks", "twice", "owner_down") if word in sys.argv), "restarted"
+)
 RUNS = sandbox.ROOT / "runs"
 
 
@@ -67,7 +70,7 @@ def check():
             "recover", "--others-are-gone", "--from", BACKUP
         ).check_returncode()
     time.sleep(4)
-    if FORM == "twice" and starts:
+    if FORM in ("twice", "owner_down") and starts:
         wake = starts.pop(owner)  # it is the last to start, so another leads
     for one in controllers:
         one.boot()

@@ -6,7 +6,7 @@ Scene: a backup is taken, and a host is cordoned for bad memory. The backup is r
 - `off`: the host has crashed, and is cordoned while it is off. It comes back after the restore.
 - `slow_disk`: the host is up, and each sync of its disk takes 5 s. It reports the cordon, and loses power 2 s later.
 - `full_disk`: the host is up, and its data folder is full for the moment of the cordon. It has room again for 15 s before it reboots.
-With `control` the host is up, and its disk is well.
+With `emptied` the store loses its disk instead. With `control` the host is up, and its disk is well.
 
 Cause: the leader confirms a cordon once it is in the store. The agent reports it before Disk::save_closed_at (programs/agent/disk.cc) has
 written it, and a write that fails is never tried again.
@@ -57,7 +57,7 @@ def check():
             tracer.wait()
         power_on = machine.power_off()
         start()  # which waits for the power
-    restore(fleet)
+    fleet.controllers["c0"].power_off("empty")() if "emptied" in sys.argv else restore(fleet)
     time.sleep(4)
     power_on()
     until(lambda: all_hosts_heard(fleet), "the hosts", 60)
