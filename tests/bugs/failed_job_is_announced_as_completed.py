@@ -30,7 +30,7 @@ def check():
     told = lambda: [
         one["state"] for one in pager.taken if one["kind"] == "job" and one["job"] == job
     ]
-    until(lambda: any("failed" in state for state in told()), "one cell's part to fail", 60)
+    until(lambda: fleet.get(f"jobs/{job}")["vms"]["lost"] == 1, "the loss in one cell", 60)
 
     restart(controller, NEW if CONTROL else OLD)
     until(lambda: all_hosts_heard(fleet), "the new leader", 60)

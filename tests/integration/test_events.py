@@ -15,7 +15,8 @@ def test_a_job_of_two_cells_is_announced_as_completed_once_and_only_at_its_end()
     job = fleet.submit({"kind": "evacuate", "hosts": ["r0h0", "r1h0"], "bandwidth_mbit": 1})
     states = lambda: [event["state"] for event in events(fleet, f"kind=job&job={job}")]
     ends = lambda: [state for state in states() if state != "running"]
-    assert until(ends, "the empty host's part to end") == ["part_completed"]
+    fleet.await_job(lambda job: job["hosts"]["done"] == 1 and job["vms"]["moving"] == 1)
+    assert not ends()
     fleet.controllers["c0"].restart()
     fleet.must(f"job change {job} --bandwidth-mbit 0")
     until(lambda: "completed" in ends(), "the job's end to be announced")

@@ -105,7 +105,8 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
     // An earlier roll's canary becomes this one's as soon as it is heard.
     const bool is_unheard_canary = host->phase() == Phase::WAITING && !status.reachable &&
                                    shows_level(job.request(), *host) && has_untried_patch(*host);
-    tally.unproven += is_unproven(*host) || is_unheard_canary;
+    tally.unproven +=
+        is_unproven(*host) || is_unheard_canary || may_be_down_unrecorded(model, job, *host);
     if (is_unproven(*host) && host->watch.is_set_aside) {
       ++tally.set_aside;
       tally.racks_set_aside.insert(host->rack());

@@ -253,6 +253,7 @@ Phase::Phase first_phase(const Request& request, const Host& host) {
 // A run goes on though its host has failed or been skipped, or its roll has been cancelled.
 bool counts_as_down(const Model& model, const Job& job, const Host& host) {
   if (is_down(host)) return !is_written_off(model, job, host);
+  if (may_be_down_unrecorded(model, job, host)) return true;
   return job.is(Request::rolling) && host.phase() != Phase::DONE &&
          model.locked_hosts.contains(host.name());
 }
@@ -265,6 +266,13 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
   if (is_down(host) && !lacking_command(model, job).empty()) return;
   if (host.phase() == Phase::PATCHING) return advance_patching(model, job, host);
   if (host.phase() == Phase::CHECKING) advance_checking(model, job, host);
+}
+
+bool may_be_down_unrecorded(const Model& model, const Job& job, const Host& host) {
+  const uint64_t heard_in = host.status->recorded.store;
+  return heard_in != model.leadership.store && heard_in != 0 && host.phase() <= Phase::EMPTYING &&
+         job.record->was_restored() && job.is(Request::rolling) &&
+         !is_written_off(model, job, host);
 }
 
 void note_patch_began(Model& model, const Host& host) {

@@ -18,6 +18,9 @@ void note_patch(Model& model, const Host& host, const std::string& failure,
 // Whether it takes one of its roll's places for hosts that are down.
 bool counts_as_down(const Model& model, const Job& job, const Host& host);
 
+// Whether the store was restored, and the host may have gone down for its patch since the backup.
+bool may_be_down_unrecorded(const Model& model, const Job& job, const Host& host);
+
 // Its command has got the host's lock, and is about to run.
 void note_patch_began(Model& model, const Host& host);
 

@@ -38,7 +38,8 @@ bool fell_together(const Model& model, const Rack& rack, const Host& host, const
     return is_whole_rack && !is_in_patch && model.silence(host) < kTimeToFallBack;
   }
   if (host.status->as_of == 0 || witness.status->as_of == 0) {
-    return is_whole_rack && !is_in_patch && host.status->as_of == witness.status->as_of &&
+    if (is_in_patch) return is_whole_rack && host.findings().is_away_with_rack;
+    return is_whole_rack && host.status->as_of == witness.status->as_of &&
            !witness.findings().is_silent_unexplained &&
            host.status->recorded.overdue == witness.status->recorded.overdue;
   }
@@ -151,6 +152,13 @@ bool is_silent_with_patched_rack(const Model& model, const Host& host) {
 
 void record_silence(Model& model, const Host& host) {
   if (!host.status->reachable && !host.status->missed) return;  // its leader is too new to say
+  if (host.phase() == Phase::PATCHING) {
+    const bool is_with_rack = !host.status->reachable && is_silent_with_its_rack(model, host);
+    if (is_with_rack != host.findings().is_away_with_rack) {
+      model.edit(host).attempt.findings.is_away_with_rack = is_with_rack;
+    }
+    return;
+  }
   const bool is_unexplained = !host.status->reachable && !is_silent_with_its_rack(model, host) &&
                               !is_silent_with_patched_rack(model, host);
   if (is_unexplained != host.findings().is_silent_unexplained) {

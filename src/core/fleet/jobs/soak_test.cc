@@ -264,5 +264,59 @@ TEST(Evidence, ANewLeaderKnowsWhenAPatchBegan) {
   EXPECT_GE(rig.job().longest_patch_s(), 100);
 }
 
+TEST(Evidence, ANewLeaderKnowsThatAHostInItsPatchIsAwayWithItsRack) {
+  Rig rig(3, 2, 2048);
+  rig.submit(roll() + "patch_deadline_s: 60");
+  ASSERT_TRUE(rig.run_until([&] { return !rig.hosts["r0h0"].powered; }));
+  rig.hosts["r0h0"].cut = rig.hosts["r0h1"].cut = true;
+  rig.run(100s);
+  rig.elect();
+  rig.run(400s);
+  rig.hosts["r0h0"].cut = rig.hosts["r0h1"].cut = false;
+  EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+}
+
+TEST(Soaks, ARestoredRollSoaksTheCanaryThatItsBackupKnowsNothingOf) {
+  for (const bool is_away : {false, true}) {
+    Rig rig(1, 3, 2048);
+    rig.submit(roll() + "not_before: 4e9");
+    rig.run(1s);
+    const Store backup = rig.store;
+    const std::string open = "change_job { job: 'job' change { not_before: 1 } }";
+    rig.command(open);
+    ASSERT_TRUE(await_soak(rig));
+    rig.hosts["r0h0"].cut = is_away;
+    rig.depose();
+    rig.store = backup;
+    ++rig.store_id;
+    rig.elect();
+    rig.run(15s);
+    rig.command(open);
+    rig.command("resume_job: 'job'");
+    rig.run(10s);
+    EXPECT_EQ(count_flashed(rig), 1U);
+    rig.hosts["r0h0"].cut = false;
+    EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  }
+}
+
+TEST(Soaks, NoPartOfAJobEndsWhileAnotherWorksOrSoaks) {
+  for (const std::string& request : {roll(), std::string("hosts: 'r0h0'")}) {
+    Rig rig(1, 1, 2048);
+    rig.command("submit_job { id: 'job' cells: 'cell' cells: 'other' request { " + request +
+                " } }");
+    rig.run(5s);
+    for (const std::string part :
+         {"", "part_is_through: true part_is_watched: true", "part_is_through: true"}) {
+      EXPECT_EQ(rig.job().state(), api::Job::running);
+      for (int second = 0; second < 60; ++second) {
+        rig.command("job_news { job: 'job' parts { key: 'other' value { " + part + " } } }");
+        rig.run(1s);
+      }
+    }
+    EXPECT_EQ(rig.job().state(), api::Job::completed);
+  }
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing::soaks

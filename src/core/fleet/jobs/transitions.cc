@@ -82,7 +82,11 @@ Attempt::Baseline baseline_of(const Host& host) {
 void transition(Model& model, const Host& host, Turn turn) {
   HostIntent& intent = model.edit(host);
   Attempt& attempt = intent.attempt;
-  if (turn == Turn::kFoundPatched && has_untried_patch(host)) turn = Turn::kFoundUntried;
+  // A host that has gained the level since it joined was patched at a time that the store has lost.
+  if (turn == Turn::kFoundPatched &&
+      (has_untried_patch(host) || attempt.first_level != host.report->patch_level())) {
+    turn = Turn::kFoundUntried;
+  }
   const Row& row = row_for(attempt, turn);
 
   if (turn == Turn::kJoin) attempt.before.rate = 0;

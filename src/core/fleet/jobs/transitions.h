@@ -15,7 +15,7 @@ enum class Turn {
   kLatch,
   kSaidSafe,
   kFoundPatched,     // it has the patch, though this job has not taken it down
-  kFoundUntried,     // likewise, but as the canary of a roll that never proved it
+  kFoundUntried,     // likewise, but it is not known to have soaked
   kFoundInPatch,     // likewise, but it is closed, so it must be checked
   kRebootedUnasked,  // no run that this leader saw has ended its patch in its new boot
   kPatchEnded,

@@ -75,8 +75,10 @@ struct Attempt {
     bool fell_silent_alone = false;      // for a while, though the rest of its rack was heard
     bool is_silent_alone = false;        // and is still, so that has yet to count
     bool is_silent_unexplained = false;  // it is silent now, and not as part of its rack's outage
-    bool guests_hung_together = false;   // it fails for that once they have woken
-    std::string hung_guest;              // its id, if one hangs now
+    bool is_away_with_rack =
+        false;  // it is down for its patch, and its rack's outage explains that
+    bool guests_hung_together = false;  // it fails for that once they have woken
+    std::string hung_guest;             // its id, if one hangs now
     Table<uint32_t> reboots;  // of each guest of its soak, by id: those that are accounted for
   };
 

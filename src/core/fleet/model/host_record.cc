@@ -102,6 +102,7 @@ Attempt attempt_in(const Record& record) {
                                .fell_silent_alone = record.fell_silent_alone(),
                                .is_silent_alone = record.is_silent_alone(),
                                .is_silent_unexplained = record.is_silent_unexplained(),
+                               .is_away_with_rack = record.is_away_with_rack(),
                                .guests_hung_together = record.guests_hung_together(),
                                .hung_guest = record.hung_guest(),
                                .reboots = {record.reboots().begin(), record.reboots().end()}}};
@@ -140,6 +141,7 @@ void write_attempt(const Attempt& attempt, Record& record) {
   record.set_fell_silent_alone(findings.fell_silent_alone);
   record.set_is_silent_alone(findings.is_silent_alone);
   record.set_is_silent_unexplained(findings.is_silent_unexplained);
+  record.set_is_away_with_rack(findings.is_away_with_rack);
   record.set_guests_hung_together(findings.guests_hung_together);
   record.set_hung_guest(findings.hung_guest);
   *record.mutable_reboots() = {findings.reboots.begin(), findings.reboots.end()};
