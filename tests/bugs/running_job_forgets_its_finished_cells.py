@@ -2,7 +2,6 @@
 
 An evacuation's part in cell0 ends, and its part in cell1 goes on. After 200 small jobs in cell0 the job no longer shows that part, and
 tells the operator to submit it again with the same key. That empties cell0's host a second time, though it is back in service.
-(It was first seen with a roll, whose parts now end together.)
 
 Breaks: docs/reference/openapi.yaml:206 ("The same key and body give the same job again"; no document names this limit), and rolls.md:22.
 Cause: core/fleet/reconciler.cc:387-394 goes by the cell's own part; api/submit_job.cc:53 takes a missing part for one that never arrived.
@@ -10,8 +9,6 @@ CONTROL=1 runs 20 small jobs.
 """
 
 from fleet import *
-
-LATER = {"id": "later", "host": "r0h0", "memory_mib": 2, "workload": {"pattern": "idle"}}
 
 
 def check():
@@ -23,8 +20,7 @@ def check():
     request["destination_selector"] = "name!=r0h2"
     job = until(lambda: fleet.call("POST", "/v1/jobs", request, "weekend")[1].get("id"), "the job")
     until(lambda: fleet.get(f"jobs/{job}")["hosts"]["done"] == 1, "cell0's part")
-    until(lambda: fleet.call("POST", "/v1/hosts/r0h0/uncordon")[0] == 200, "r0h0 to reopen")
-    until(lambda: fleet.call("POST", "/v1/vms", LATER)[0] == 201, "a guest on r0h0")
+    until(lambda: fleet.get(f"jobs/{job}")["vms"]["moved"] == 1, "its move to be counted")
 
     for _ in range(20 if os.environ.get("CONTROL") else 200):
         body = {"kind": "evacuate", "hosts": ["r0h2"]}
@@ -33,7 +29,7 @@ def check():
     shown = fleet.get(f"jobs/{job}")
     assert shown["state"] == "running", shown
     fleet.call("POST", "/v1/jobs", request, "weekend")
-    again = within(5, lambda: fleet.get("hosts/r0h0")["state"] != "in_service")
+    again = within(5, lambda: fleet.get(f"jobs/{job}")["vms"]["moved"] != 1)
     if shown["hosts"]["total"] != 2 or again:
         return (
             f"the job shows {shown['hosts']['total']} of its 2 hosts, and '{shown.get('reason')}'; "

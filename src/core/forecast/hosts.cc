@@ -31,6 +31,15 @@ fleet::Settings settings(const CellLayout& cell) {
   return settings;
 }
 
+// A job gives its notices in every cell as it is submitted, but a cell's forecast begins at its
+// turn.
+api::Rules with_notices_run_for(Duration time, api::Rules rules) {
+  for (api::Rules::Policy& policy : *rules.mutable_policies()) {
+    policy.set_notice_s(static_cast<uint32_t>(std::max(0.0, policy.notice_s() - to_seconds(time))));
+  }
+  return rules;
+}
+
 }  // namespace
 
 Hosts::Hosts(const CellLayout& cell, const api::Rules& rules, Listener listener, uint64_t seed,
@@ -48,7 +57,7 @@ Hosts::Hosts(const CellLayout& cell, const api::Rules& rules, Listener listener,
     host.guests.insert(guests_.size());
     guests_.push_back({guest.spec, &host});
   }
-  leader_.set_rules(rules);
+  leader_.set_rules(with_notices_run_for(cell.begins_at, rules));
   leader_.set_hosts(listed);
   exchange(now);
   for (const std::string& name : cell.closed_hosts) {

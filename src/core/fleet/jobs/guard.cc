@@ -107,7 +107,7 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
                                    shows_level(job.request(), *host) && has_untried_patch(*host);
     tally.unproven +=
         is_unproven(*host) || is_unheard_canary || may_be_down_unrecorded(model, job, *host);
-    if (is_unproven(*host) && host->watch.is_set_aside) {
+    if (is_unproven(*host) && host->findings().is_set_aside) {
       ++tally.set_aside;
       tally.racks_set_aside.insert(host->rack());
     }
@@ -116,7 +116,7 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
     const Attempt::Findings& findings = host->findings();
     tally.spotless += is_proven && !findings.had_mishap && !findings.fell_silent_alone;
     tally.has_carried_guests |= host->attempt().stage == Attempt::kProven;
-    if (host->is_soaking() && (!host->watch.is_set_aside || tally.unproven == 1)) {
+    if (host->is_soaking() && (!host->findings().is_set_aside || tally.unproven == 1)) {
       tally.state = canary_state_of(*host);
     }
   }

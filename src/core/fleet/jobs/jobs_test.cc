@@ -477,6 +477,7 @@ TEST(Jobs, OneIsForgottenOnlyOnceAllOfItHasEndedAndCouldBeRead) {
   };
   rig.submit("hosts: 'r0h1' not_before: 1e9 kind: rolling", "unfinished");
   rig.command("submit_job { id: 'wide' cells: 'cell' cells: 'other' request { hosts: 'r0h0' } }");
+  rig.command("job_news { job: 'wide' parts { key: 'other' value { part_is_through: true } } }");
   rig.finish("wide");
   for (const char* id : {"first", "second"}) rig.submit("hosts: 'r0h0'", id), rig.finish(id);
   rig.run(50s);
@@ -507,7 +508,7 @@ TEST(Jobs, ALatePartStartsNothingUntilItHearsThatTheOthersRun) {
     rig.run(10s);
     EXPECT_EQ(rig.vm("r0h0-0").host(), "r0h0");
     rig.command(std::string("job_news { job: 'job' parts { key: 'other' value { state: ") + other +
-                " } } }");
+                " part_is_through: true } } }");
     rig.run(60s);
     EXPECT_EQ(rig.job().state(), outcome) << other;
     EXPECT_EQ(rig.vm("r0h0-0").host(), outcome == api::Job::completed ? "r0h1" : "r0h0");

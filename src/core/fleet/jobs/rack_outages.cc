@@ -102,7 +102,6 @@ void note_rack_outages(const Model& model, Duration calm,
       racks[host.rack()].unpatched.push_back(&host);
     }
   }
-  std::erase_if(racks, [](const auto& entry) { return entry.second.patched.empty(); });
   if (racks.empty()) return;
   for (const auto& [name, host] : model.hosts()) {
     const auto rack = racks.find(host.rack());
@@ -111,6 +110,12 @@ void note_rack_outages(const Model& model, Duration calm,
   for (const auto& entry : racks) {
     const Rack& rack = entry.second;
     note_if_all_fell_together(model, rack);
+    const bool is_outage = !rack.is_heard && rack.patched.size() + rack.unpatched.size() > 1;
+    for (const Host* host : rack.unpatched) {
+      const bool is_sure =
+          (host->status->missed && !host->status->dead()) || host->is_on_fallback();
+      if (is_outage && is_sure && rack.patched.empty()) note_spell(model, *host, calm);
+    }
     for (const Host* host : rack.patched) {
       for (const Host* witness : rack.unpatched) {
         if (!fell_together(model, rack, *host, *witness)) continue;
@@ -186,13 +191,20 @@ void record_unpatched_silences(Model& model, const Job& job) {
   }
 }
 
-void weigh_rack_silences(const Model& model, const Job& job, const Host& host, Duration patience) {
+void weigh_rack_silences(Model& model, const Job& job, const Host& host, Duration patience) {
   Host::Watch& watch = host.watch;
   const std::optional<Time>& last = watch.last_rack_silence;
-  watch.is_set_aside =
+  if (!last && host.findings().is_set_aside) {  // by an earlier leader
+    watch.first_rack_silence = model.awake() - patience;
+    watch.last_rack_silence = model.awake();
+  }
+  const bool is_set_aside =
       last && *last - *watch.first_rack_silence >= patience && model.awake() - *last < patience;
-  if (watch.is_set_aside) job.watch.racks_set_aside.insert(host.rack());
-  const bool is_given_up = host.phase() == Phase::FAILED || (watch.is_set_aside && !has_limit(job));
+  if (is_set_aside != host.findings().is_set_aside) {
+    model.edit(host).attempt.findings.is_set_aside = is_set_aside;
+  }
+  if (is_set_aside) job.watch.racks_set_aside.insert(host.rack());
+  const bool is_given_up = host.phase() == Phase::FAILED || (is_set_aside && !has_limit(job));
   if (is_surely_silent(model, host) && !is_given_up) job.watch.silent_racks.insert(host.rack());
 }
 

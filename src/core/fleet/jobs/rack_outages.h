@@ -33,6 +33,6 @@ void record_unpatched_silences(Model& model, const Job& job);
 
 // Sets the host and its rack aside once such silences have gone on for `patience`, and until they
 // have stopped for as long.
-void weigh_rack_silences(const Model& model, const Job& job, const Host& host, Duration patience);
+void weigh_rack_silences(Model& model, const Job& job, const Host& host, Duration patience);
 
 }  // namespace ferry::fleet

@@ -120,7 +120,8 @@ void load_trial_hosts(Model& model, const Job& job, Layout& layout, Index index,
   std::vector<TrialHost> on_trial;
   for (const Host* host : job.status->hosts) {
     host->watch.awaits_quick_source = host->watch.suits_no_guest = false;
-    if (!is_on_trial(job, *host) || !host->status->reachable || host->watch.is_set_aside) continue;
+    if (!is_on_trial(job, *host) || !host->status->reachable || host->findings().is_set_aside)
+      continue;
     if (host->report->hypervisor().probing()) return;
     const bool in_service = host->status->takes_guests || host->status->reopening;
     const auto is_quick = [](const Migration* move) { return !is_slow_source(*move->source); };

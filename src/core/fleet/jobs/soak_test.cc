@@ -318,5 +318,20 @@ TEST(Soaks, NoPartOfAJobEndsWhileAnotherWorksOrSoaks) {
   }
 }
 
+TEST(Evidence, ARackThatFlapsBeforeItsPatchIsSetAsideEvenByTheNextLeader) {
+  Rig rig(3, 2, 2048);
+  rig.submit(roll("r0") + "patch_deadline_s: 60 not_before: 4e9");
+  for (int turn = 0; turn < 10; ++turn) {
+    rig.hosts["r0h0"].cut = rig.hosts["r0h1"].cut = turn % 2 == 0;
+    rig.run(10s);
+  }
+  rig.elect();
+  rig.run(5s);
+  rig.command("change_job { job: 'job' change { not_before: 1 } }");
+  rig.run(40s);
+  EXPECT_EQ(count_flashed(rig), 0U);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing::soaks

@@ -149,7 +149,7 @@ Reply retry_host(Model& model, const Host& host) {
 }
 
 Reply skip_host(Model& model, const Host& host) {
-  const bool is_well = !host.watch.unwell_since && !host.watch.is_set_aside;
+  const bool is_well = !host.watch.unwell_since && !host.findings().is_set_aside;
   if (!roll_of(host) || (host.phase() == Phase::DONE && is_well)) {
     return refuse(Error::conflict, "no rolling job is waiting for {}", host.id);
   }

@@ -76,7 +76,8 @@ struct Attempt {
     bool is_silent_alone = false;        // and is still, so that has yet to count
     bool is_silent_unexplained = false;  // it is silent now, and not as part of its rack's outage
     bool is_away_with_rack =
-        false;  // it is down for its patch, and its rack's outage explains that
+        false;                  // it is down for its patch, and its rack's outage explains that
+    bool is_set_aside = false;  // with its rack, even before its patch
     bool guests_hung_together = false;  // it fails for that once they have woken
     std::string hung_guest;             // its id, if one hangs now
     Table<uint32_t> reboots;  // of each guest of its soak, by id: those that are accounted for

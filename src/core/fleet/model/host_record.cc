@@ -103,6 +103,7 @@ Attempt attempt_in(const Record& record) {
                                .is_silent_alone = record.is_silent_alone(),
                                .is_silent_unexplained = record.is_silent_unexplained(),
                                .is_away_with_rack = record.is_away_with_rack(),
+                               .is_set_aside = record.is_set_aside(),
                                .guests_hung_together = record.guests_hung_together(),
                                .hung_guest = record.hung_guest(),
                                .reboots = {record.reboots().begin(), record.reboots().end()}}};
@@ -142,6 +143,7 @@ void write_attempt(const Attempt& attempt, Record& record) {
   record.set_is_silent_alone(findings.is_silent_alone);
   record.set_is_silent_unexplained(findings.is_silent_unexplained);
   record.set_is_away_with_rack(findings.is_away_with_rack);
+  record.set_is_set_aside(findings.is_set_aside);
   record.set_guests_hung_together(findings.guests_hung_together);
   record.set_hung_guest(findings.hung_guest);
   *record.mutable_reboots() = {findings.reboots.begin(), findings.reboots.end()};
