@@ -1,5 +1,7 @@
 #include "programs/controller/cells/confirmations.h"
 
+#include <algorithm>
+
 #include "base/clock.h"
 
 namespace ferry::controller {
@@ -30,7 +32,11 @@ void Confirmations::hold(fleet::Cell& cell, Answer answer, Deliver deliver) {
 
 void Confirmations::release(const fleet::Cell& cell) {
   for (Held& held : std::exchange(held_, {})) {
-    if (cell.has_saved(held.host, held.asked)) {
+    const auto has_labels = [&](const api::Vm& vm) {
+      return cell.has_labels_on_host(VmId(vm.uid()));
+    };
+    if (cell.has_saved(held.host, held.asked) &&
+        std::ranges::all_of(held.answer.vms(), has_labels)) {
       held.deliver(std::move(held.answer));
     } else if (now() >= held.deadline) {
       held.give_up();
