@@ -131,7 +131,8 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
   record.set_takes_turns(command.takes_turns());
   record.set_awaits_news(command.is_late());
   record.set_store(model.leadership.store);
-  record.set_demands_word(request.kind() == Request::rolling);
+  record.set_demands_word(!request.patch_level().empty());
+  record.set_demands_word_after_boot(request.kind() == Request::rolling);
   if (request.kind() == Request::rolling) excuse_earlier_harm(model, record);
   const auto share = [](uint32_t part, uint32_t whole) { return part > 0 ? part : whole; };
   record.set_max_in_flight(share(command.max_in_flight(), request.max_in_flight()));

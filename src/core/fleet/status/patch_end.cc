@@ -33,7 +33,7 @@ bool has_patch_ended(const Model& model, const Job& job, const Host& host) {
   if (step != Run::kRan && step != Run::kSettled) {
     return !model.settings.patch_command && host.status->rebooted_for_patch;
   }
-  if (step == Run::kRan && job.record->demands_word()) return false;
+  if (step == Run::kRan && job.record->demands_word_after_boot()) return false;
   if (job.request().patch_level().empty()) return true;
   if (!has_reported_since_run(host)) return false;
   return step == Run::kSettled ? !may_yet_show_level(model, job, host)
@@ -41,7 +41,7 @@ bool has_patch_ended(const Model& model, const Job& job, const Host& host) {
 }
 
 bool is_to_run_again(const Job& job, const Host& host) {
-  return host.visit().run == Run::kRan && job.record->demands_word() &&
+  return host.visit().run == Run::kRan && job.record->demands_word_after_boot() &&
          has_reported_since_run(host) && host.status->rebooted_for_patch &&
          host.visit().repeats < kMostRepeats;
 }

@@ -51,6 +51,11 @@ class PatchEnd : public ::testing::Test {
 
   void take_over_from_release_3() {
     rig.store.at("job/job").mutable_job()->clear_demands_word();
+    take_over_from_release_4();
+  }
+
+  void take_over_from_release_4() {
+    rig.store.at("job/job").mutable_job()->clear_demands_word_after_boot();
     rig.elect();
     begin_run();
   }
@@ -102,7 +107,7 @@ TEST(PatchEndWithNoLevel, NeedsTheWordUnlessAnEarlierReleaseBeganTheRoll) {
     rig.reboots_safe_hosts = false;
     rig.submit("kind: rolling hosts: 'all'");
     if (is_old) {
-      rig.store.at("job/job").mutable_job()->clear_demands_word();
+      rig.store.at("job/job").mutable_job()->clear_demands_word_after_boot();
       rig.elect();
     }
     rig.run(5s);
@@ -185,6 +190,15 @@ TEST_F(PatchEnd, AnAgentOfRelease3IsWaitedForUntilItRestarts) {
   EXPECT_THAT(rig.job().reason(), HasSubstr("only once it is restarted"));
   host.self.clear_level_has_changed();
   restart_agent();
+  EXPECT_TRUE(opens());
+}
+
+TEST_F(PatchEnd, ARollThatRelease4BeganNeedsNoWordAfterABoot) {
+  take_over_from_release_4();
+  restart_agent();
+  end_run(/*prints_word=*/false);
+  EXPECT_FALSE(opens());
+  reboot();
   EXPECT_TRUE(opens());
 }
 
