@@ -13,3 +13,6 @@
 **Test.** "a pause shows that it waits" in `web/test/clicks.test.ts`.
 
 **Cost.** None.
+
+**The first fix caused a bug,** which an independent check of it, by a model, found. The Cancel dialog stayed open while its cancel waited, and still offered "Keep the job". That closed the dialog, and the page then sent the cancel all the same.
+Now that button is disabled while the cancel waits, and Escape does not dismiss the dialog. So it can cover the page for up to 16 s. The test is "nothing offers to keep a job while its cancel waits".

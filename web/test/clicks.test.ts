@@ -55,6 +55,55 @@ test.each(["a resting pointer", "a moving pointer", "a finger"])(
   },
 );
 
+test("a click sends nothing if a page that got shorter has scrolled another button there", async () => {
+  const tab = await stage("/", { jobs: rollThatFailed("h8", "h9") });
+  const [first, second] = [0, 1].map((row) => tab.button("Retry").nth(row));
+  const overflowBy = (px: number) =>
+    tab.page.evaluate((px) => void (document.body.style.height = `${innerHeight + px}px`), px);
+  await tab.page.setViewportSize({ width: 1440, height: 3000 });
+  await overflowBy(100);
+  await tab.page.evaluate(() => scrollTo(0, 100));
+  await tab.aim(first);
+  await tab.aim(second);
+  const [above, aimedAt] = [(await first.boundingBox())!, (await second.boundingBox())!];
+  await overflowBy(100 - (aimedAt.y - above.y));
+  expect(Math.abs((await first.boundingBox())!.y - aimedAt.y)).toBeLessThan(2);
+  await tab.click();
+  expect(await tab.changes()).toEqual([]);
+  await tab.shows("Nothing was sent");
+});
+
+test("a click sends nothing to a button that a dialog has uncovered", async () => {
+  const tab = await stage("/", { jobs: [aJob("one")] });
+  await tab.aim(tab.button("Pause"));
+  const { x, y } = (await tab.button("Pause").boundingBox())!;
+  await tab.button("Cancel…").click();
+  await tab.page.mouse.move(x + 9, y + 9);
+  await tab.page.keyboard.press("Escape");
+  await tab.click();
+  expect(await tab.changes()).toEqual([]);
+  await tab.shows("Nothing was sent");
+});
+
+test("nothing offers to keep a job while its cancel waits", async () => {
+  const tab = await stage("/", { jobs: [aJob("one")] });
+  await tab.button("Cancel…").click();
+  tab.freeze();
+  await tab.button("Cancel the job").press("Enter");
+  await tab.holds("/healthz");
+  expect(await tab.button("Keep the job").isDisabled()).toBe(true);
+  for (const key of ["Escape", "Escape"]) {
+    await tab.page.keyboard.press(key);
+    await tab.shows("Waiting for the controller");
+  }
+  await tab.thaw();
+  await tab.shows("the cancel has not taken effect");
+  await tab.button("Cancel…").click();
+  await tab.button("Keep the job").click();
+  await tab.page.getByRole("dialog").waitFor({ state: "hidden" });
+  expect(await tab.changes()).toEqual([]);
+});
+
 test("a newer job does not take the place of the one that is pointed at", async () => {
   const tab = await stage("/", { jobs: [aJob("one")] });
   await tab.aim(tab.button("Pause"));

@@ -142,11 +142,18 @@ test("a name keeps its case at the start of a sentence", async () => {
   expect(await tab.page.locator(".story").textContent()).toBe("db does not answer.");
 });
 
-test("a guest counts as running while its move goes well", async () => {
+test("a guest in a move is counted neither as running nor as stopped", async () => {
   const vms = { total: 6, running: 1, migrating: 5 };
   const migrations = { total: 5, preparing: 1, postcopy: 3, paused: 1 };
   const tab = await stage("/", { status: aStatus({ vms, migrations }) });
-  expect(await tab.page.locator(".headline dd").first().textContent()).toBe("5 of 6");
+  expect(await tab.page.locator(".headline dd").first().textContent()).toBe("1 to 6 of 6");
+  tab.answers.status = aStatus({
+    hosts: { total: 2, unreachable: 2 },
+    vms: { total: 1, migrating: 1 },
+    migrations: { total: 1, preparing: 1 },
+  });
+  await tab.shows("The fleet has 1 guest");
+  expect(await tab.page.locator(".headline dd").first().textContent()).toBe("0 to 1 of 1");
 });
 
 test("the longest names fit a phone's screen", async () => {

@@ -14,8 +14,7 @@ class Aim {
   private wasApproached = false;
 
   watch(button: Element) {
-    const { left, top } = button.getBoundingClientRect();
-    const [x, y] = [left + scrollX, top + scrollY];
+    const { x, y } = button.getBoundingClientRect(); // in the window, as the pointer is
     if (this.place && Math.hypot(x - this.place.x, y - this.place.y) <= SLACK_PX) return;
     this.place = { x, y };
     this.placedAt = performance.now();
@@ -25,6 +24,10 @@ class Aim {
   approach(button: Element) {
     this.watch(button);
     this.wasApproached = true;
+  }
+
+  leave() {
+    this.wasApproached = false;
   }
 
   isTrue(button: Element) {
@@ -79,6 +82,7 @@ export function Action({ act, children, ...looks }: Props) {
         aria-busy={state === "waiting"}
         onPointerMove={approach}
         onPointerDown={({ pointerType }) => pointerType !== "mouse" && approach()}
+        onPointerLeave={({ pointerType }) => pointerType === "mouse" && aim.leave()}
         onBlur={() => state === "missed" && setState(undefined)}
         onClick={press}
       >

@@ -51,22 +51,22 @@ const Calm = ({ tone, title, text }: { tone: Tone; title: string; text: string }
   </div>
 );
 
-const Share = ({ part, of }: { part: number; of: number }) => (
+const Share = ({ part, upTo = part, of }: { part: number; upTo?: number; of: number }) => (
   <>
-    {number(part)} <small>of {number(of)}</small>
+    {number(part)}
+    {upTo > part && ` to ${number(upTo)}`} <small>of {number(of)}</small>
   </>
 );
 
-function Counts({ hosts, vms, migrations, cells }: Status) {
+/** The controller does not say whether a guest in a move runs, so those that run are a range. */
+function Counts({ hosts, vms, cells }: Status) {
   const { running = 0, migrating = 0, unknown = 0, lost = 0 } = vms;
   const { unreachable = 0, dead = 0 } = hosts;
-  const { handover = 0, paused = 0, reconciling = 0 } = migrations;
-  const runningInMoves = Math.max(migrating - handover - paused - reconciling, 0);
   const led = cells.filter((cell) => cell.available).length;
   return (
     <Facts
       of={{
-        "Guests running": <Share part={running + runningInMoves} of={vms.total} />,
+        "Guests running": <Share part={running} upTo={running + migrating} of={vms.total} />,
         "In a move": number(migrating),
         "Out of sight": number(unknown),
         Lost: lost > 0 || led === cells.length ? number(lost) : "?",

@@ -44,8 +44,13 @@ export function Controls({ job, send }: { job: Job; send: (change: Change) => Pr
     disabled: !isOpen(job),
     act: () => send({ subject: `jobs/${job.id}`, verb, isOpen }),
   });
+  // A cancel can't be taken back, so the dialog can't be dismissed while one waits.
+  const [isCancelling, setCancelling] = useState(false);
+  const ask = () => dialog.current?.showModal();
   async function cancel() {
+    setCancelling(true);
     await offer("cancel", isSteerable).act();
+    setCancelling(false);
     dialog.current?.close();
   }
   return (
@@ -54,13 +59,15 @@ export function Controls({ job, send }: { job: Job; send: (change: Change) => Pr
       <Action {...offer("resume", ({ state }) => state === "paused" || state === "halted")}>
         Resume
       </Action>
-      <button onClick={() => dialog.current!.showModal()}>Cancel…</button>
-      <dialog ref={dialog} aria-label="Cancel this job?">
+      <button onClick={ask}>Cancel…</button>
+      <dialog ref={dialog} aria-label="Cancel this job?" onClose={() => isCancelling && ask()}>
         <form method="dialog" class="stack">
           <h2>Cancel “{jobTitle(job)}”?</h2>
           <p>Moves past their handover will finish. Other guests stay where they are.</p>
           <div class="buttons">
-            <button autofocus>Keep the job</button>
+            <button autofocus disabled={isCancelling}>
+              Keep the job
+            </button>
             <Action class="danger" act={cancel}>
               Cancel the job
             </Action>
