@@ -205,6 +205,22 @@ TEST(Soaks, TheCanaryOfACancelledRollIsStillOneAndSoaksInTheNext) {
   EXPECT_FALSE(rig.command(create).has_error());
 }
 
+TEST(Soaks, NoJobWaitsForACanaryThatNoRollIsTrying) {
+  for (const std::string& request : {roll("r0h1"), std::string("hosts: 'r0h1' ")}) {
+    Rig rig(1, 2, 2048);
+    rig.create("vm", "r0h1", 512);
+    keep_off_canaries(rig, "name");
+    rig.submit(roll());
+    ASSERT_TRUE(await_soak(rig));
+    rig.command("cancel_job: 'job'");
+    rig.run(2s);
+    const api::Plan plan = rig.submit(request + "dry_run: true", "next").plan();
+    EXPECT_TRUE(std::ranges::any_of(plan.unplaced(), &api::Waiting::fits_nowhere));
+    rig.submit(request, "next");
+    EXPECT_THAT(rig.finish("next").reason(), HasSubstr("until that host is rolled again"));
+  }
+}
+
 TEST(Soaks, ANewPolicyStopsAPrecopyToTheCanary) {
   Rig rig(1, 2, 8192);
   rig.hosts.precopies = true;

@@ -181,6 +181,11 @@ struct Layout {
            (guest.selection == kNone || selections[guest.selection][host]);
   }
 
+  // Whether it is a canary that no roll is trying, so that to wait for it is in vain.
+  bool stays_untried(const Host& host) const {
+    return host.is_canary && (host.job == kNone || !jobs[host.job].rolling);
+  }
+
   bool is_last_resort(Index job, const Host& host) const {
     return host.last_resort && (host.job != job || host.stage == Host::Stage::kWaiting);
   }

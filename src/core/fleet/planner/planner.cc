@@ -423,7 +423,7 @@ class Planner {
         continue;
       }
       if (host.is_canary && guest.avoids_canaries) {
-        note(Wait::kCanary);
+        note(layout_.stays_untried(host) ? Wait::kUntriedPatch : Wait::kCanary);
         continue;
       }
       if (host.suspect && !layout_.jobs[guest.job].urgent) {
@@ -537,6 +537,9 @@ std::string_view describe(Wait wait) {
       return "the hosts with room for it are silent or flapping";
     case Wait::kCanary:
       return "the hosts with room for it are canaries, which its policy keeps it from";
+    case Wait::kUntriedPatch:
+      return "each host with room was the canary of a roll that did not finish, and its policy "
+             "keeps it away until that host is rolled again";
     case Wait::kPatchInDoubt:
       return "the hosts with room for it have a patch that is in doubt";
     case Wait::kRoomBeingMade:

@@ -29,6 +29,7 @@ enum class Wait {
   kRoomComing,
   kRoomHeld,
   kSpread,
+  kUntriedPatch,
   kAntiAffinity,
   kIncompatible,
   kNoRoom,

@@ -55,10 +55,7 @@ Rehearsal rehearse(Layout layout, Index job, std::vector<Layout::Guest> bystande
            .urgent = rules.urgent};
   layout.max_in_flight = 0;
   layout.stragglers.clear();
-  // A canary passes only in a roll.
-  for (Layout::Host& host : layout.hosts) {
-    host.is_canary &= host.job == kNone || !layout.jobs[host.job].rolling;
-  }
+  for (Layout::Host& host : layout.hosts) host.is_canary = layout.stays_untried(host);
   for (const Layout::Flow& flow : std::exchange(layout.flows, {})) {
     std::erase(layout.hosts[flow.source].labels, flow.label);
   }

@@ -99,7 +99,7 @@ class WavePlanner {
     };
     const auto will_open = [&](const Layout::Host& host) {
       const bool may_pass = host.is_soaking || (host.gave_way && host.job == job_);
-      return host.is_canary && may_pass && host.open && host.steady;
+      return host.is_canary && may_pass && !layout_.stays_untried(host) && host.open && host.steady;
     };
     return std::ranges::any_of(layout_.guests, avoids) &&
            std::ranges::any_of(layout_.hosts, will_open);
@@ -301,6 +301,8 @@ Wait why_no_turn(const Layout& layout, const Layout::Guest& guest) {
       wait = std::min(wait, Wait::kAntiAffinity);
     } else if (spread.forbids(guest, index)) {
       wait = Wait::kSpread;
+    } else if (guest.avoids_canaries && layout.stays_untried(host)) {
+      wait = std::min(wait, Wait::kUntriedPatch);
     } else {
       return Wait::kHostStuck;
     }
