@@ -69,6 +69,15 @@ TEST_P(Forgotten, ALossReturnsUntilItIsDeleted) {
   EXPECT_FALSE(rig.cell->vm(VmId("db")));
 }
 
+TEST_P(Forgotten, ADeathInAnotherCellIsLeftToThatCell) {
+  wire::Past::End& end = *host.past.add_ends();
+  end.set_vm("db");
+  end.mutable_spec()->set_vm("db");
+  host.past.set_recorded_in("another");
+  go_back_to(Store(rig.store));
+  EXPECT_FALSE(rig.cell->vm(VmId("db")));
+}
+
 TEST(OldDisks, BringBackARollThatIsPausedIfALaterOneTookItsHostDown) {
   for (const std::string roll : {"job", "later"}) {
     Rig rig{1, 1, 2048, {.patch_command = true}};

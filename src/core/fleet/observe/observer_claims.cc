@@ -378,8 +378,10 @@ void Observer::absorb(const Host& host, const Outcome& outcome) {
 // The store has gone back to before the guest's creation. Or the host's disk has gone back, and the
 // guest was deleted under an earlier store. So each new store believes a host in this only once.
 void Observer::recall_death(const Host& host, const wire::Past::End& end) {
+  const std::string& last_cell = host.report->past().recorded_in();  // only that one would know
   const bool may_be_deleted =
       model_.deletions->contains(end.vm()) ||
+      (!last_cell.empty() && last_cell != model_.leadership.cell.value) ||
       (observed(host).predates_store && host.stored->store() == model_.leadership.store);
   if (may_be_deleted || !is_sound(end.spec()) || end.spec().vm() != end.vm()) return;
   const Vm* vm = introduce(host, end.spec());
