@@ -16,7 +16,8 @@ A QEMU that Ferry does not start can't be followed in that way. Its guest is `sh
 **What we did not do.** The library could refuse to save a snapshot with memory. That would take a working command away, and leave the revert to an older snapshot as it was.
 
 **What failed.** At first the VM refused every Stop until it had seen that no move was offered. A second move could follow too soon for that, and failed too, in 1 run of 10. It now remembers which move it was.
+We also demanded QEMU's word that libvirt had signalled it. An independent check of the fix, by a model, showed that a hung QEMU gives none: `revert_of_a_hung_qemu_fails`. Such an end is now followed too, and counts as a reboot.
 
 **Test.** `snapshot_revert_ends_a_vm`, in both forms, failed before the fix. `test_libvirt_snapshots` reverts a VM that has arrived, restarts its agent, and moves it on. `RealVms.OneThatRunsAgainAfterItsShutdownIsEnrolledAsTheSameGuest` covers the leader.
 
-**Cost.** If libvirtd hangs just after it has ended a QEMU, that end is reported up to a minute later.
+**Cost.** If libvirtd hangs just after it has ended a QEMU, that end is reported up to a minute later. Any other death of QEMU beside a hung libvirtd is reported 10 s later.

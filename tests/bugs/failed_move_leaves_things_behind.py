@@ -2,6 +2,7 @@
 
     tpm     the TPM's state, with a secret that the guest had stored
     define  a definition that libvirt confirmed to the waiting copy, which the VM itself lacks
+    lacks   the same scene, but the VM must have that definition, or libvirt must have refused it
 With `control` the move completes, and the other host keeps nothing.
 """
 
@@ -35,6 +36,12 @@ def define():
     if not within(20, lambda: where() == [vm.host.name]):
         say(said, vm.virsh("desc", "--title", "--config"), vm.virsh("start", on=bed.b))
         return f"the VM runs on {vm.host.name}, and is defined on {where()}"
+    if (
+        "lacks" in sys.argv
+        and said == [""]
+        and "<title>new" not in vm.virsh("dumpxml", "--inactive")
+    ):
+        return "`virsh define` succeeded on the waiting copy, and the VM lacks that change"
 
 
 def tpm():

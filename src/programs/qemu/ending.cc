@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kPatience = 2s;
 constexpr Duration kTimeToRevert = 60s;
+constexpr Duration kTimeToRevertAfterKill = 10s;
 
 // libvirt's reason why the domain is off. It has none for a domain that it has forgotten.
 int ask_why_off(const std::function<Result<libvirt::Handle>()>& find_domain) {
@@ -81,9 +82,7 @@ Result<std::string> judge(const Ending& ending,
 Successor find_successor(const Ending& ending,
                          const std::function<Result<libvirt::Handle>()>& find_domain,
                          const std::function<bool()>& has_caller) {
-  if (ending.cause.starts_with("guest-") || !was_signalled_by_libvirt(ending)) {
-    return Successor::kNone;
-  }
+  if (ending.cause.starts_with("guest-")) return Successor::kNone;
   const auto ask = [find_domain] {
     const Result<libvirt::Handle> domain = find_domain();
     if (!domain || ::virDomainSnapshotNum(domain->get(), 0) <= 0) return Successor::kNone;
@@ -91,7 +90,10 @@ Successor find_successor(const Ending& ending,
     if (!live || ::virDomainIsActive(domain->get()) != 1) return Successor::kNone;
     return is_under_ferry(*live) ? Successor::kCalls : Successor::kOutsideFerry;
   };
-  const Time give_up_at = now() + kTimeToRevert;
+  // A QEMU that hung has no last words, as libvirt had to kill it. But that may be a death too,
+  // whose report must not wait long for a libvirtd that hangs.
+  const Time give_up_at =
+      now() + (was_signalled_by_libvirt(ending) ? kTimeToRevert : kTimeToRevertAfterKill);
   while (now() < give_up_at) {
     std::future<Successor> answer = libvirt::in_background(ask);
     if (answer.wait_until(give_up_at) != std::future_status::ready) break;

@@ -29,7 +29,10 @@ Result<> Vm::take_new_qemu() {
   forget_run();
   opened_ = {};
   drives_.clear();
-  shutdown_cause_.clear();
+  // A QEMU that ended without a word may have crashed, and been started again at once.
+  if (std::exchange(shutdown_cause_, "").empty()) {
+    change_status([](Status& status) { status.set_reboots(status.reboots() + 1); });
+  }
   disk_error_.clear();
   change_status([](Status& status) { status.set_tracking(false); });
   if (Result<> greeted = qmp_.order("qmp_capabilities"); !greeted) return greeted;
