@@ -8,4 +8,4 @@
 
 **Cause.** A host reports only its active domains, so the planner does not know of that one. In 0.4 the move destroyed it, which was worse.
 
-**Test.** `deleted_namesake_blocks_an_evacuation` is expected to fail.
+**Test.** `deleted_namesake_blocks_an_evacuation` is expected to fail. The lab's Linux guests take their UUIDs from their names, so the chaos scenarios no longer make such a namesake. Take that out of `tests/lab/linux/tenants.py` with the fix.
