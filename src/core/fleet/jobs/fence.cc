@@ -102,14 +102,18 @@ api::Reply refuse_overtaken(Model& model, Command command) {
     command.mutable_submit_job()->mutable_request()->set_dry_run(true);
     if (api::Reply tried = carry_out(model, command); tried.has_error()) return tried;
   }
+  return refuse_as_overtaken();
+}
+
+}  // namespace
+
+api::Reply refuse_as_overtaken() {
   api::Reply reply =
       refuse(Error::unavailable,
              "a later request may have overtaken this one; send it again if it is still wanted");
   reply.mutable_error()->set_overtaken(true);
   return reply;
 }
-
-}  // namespace
 
 api::Reply carry_out_unless_overtaken(Model& model, const Command& command) {
   forget_old_requests(model);

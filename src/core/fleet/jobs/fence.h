@@ -12,4 +12,6 @@ namespace ferry::fleet {
 // A command that has no fence is simply carried out.
 api::Reply carry_out_unless_overtaken(Model& model, const api::Command& command);
 
+api::Reply refuse_as_overtaken();
+
 }  // namespace ferry::fleet

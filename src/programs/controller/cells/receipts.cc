@@ -12,13 +12,13 @@ std::string key_of(const std::string& receipt) {
 void Receipts::load(Notes::Batch& notes, Time now) {
   std::erase_if(notes, [&](const auto& entry) {
     if (!entry.second.has_receipt()) return false;
-    answers_[entry.first] = entry.second.receipt();
+    answers_[entry.first] = {entry.second.receipt(), now};
     by_age_.emplace_back(now, entry.first);
     return true;
   });
 }
 
-const Answer* Receipts::find(const std::string& receipt) const {
+const Receipts::Receipt* Receipts::find(const std::string& receipt) const {
   const auto found = answers_.find(key_of(receipt));
   return found == answers_.end() ? nullptr : &found->second;
 }
@@ -28,7 +28,7 @@ void Receipts::add(const std::string& receipt, Answer answer, Time now) {
   Note note;
   *note.mutable_receipt() = answer;
   unwritten_.push_back({key, note.SerializeAsString()});
-  answers_[key] = std::move(answer);
+  answers_[key] = {std::move(answer), now};
   by_age_.emplace_back(now, key);
 }
 

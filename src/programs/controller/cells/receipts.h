@@ -16,17 +16,22 @@ class Receipts {
  public:
   static constexpr Duration kKept = 1h;
 
+  struct Receipt {
+    Answer answer;
+    Time since;  // this leader has had it
+  };
+
   // Takes the receipts out of the notes that a new leader has loaded.
   void load(Notes::Batch& notes, Time now);
 
-  const Answer* find(const std::string& receipt) const;
+  const Receipt* find(const std::string& receipt) const;
   void add(const std::string& receipt, Answer answer, Time now);
 
   // For the end of the next write, so that no receipt is stored without its change.
   Notes::Changes take_changes(Time now);
 
  private:
-  std::map<std::string, Answer> answers_;  // by the note's key
+  std::map<std::string, Receipt> answers_;  // by the note's key
   std::deque<std::pair<Time, std::string>> by_age_;
   Notes::Changes unwritten_;
 };

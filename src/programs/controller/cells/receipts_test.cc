@@ -22,7 +22,7 @@ TEST(Receipts, TheNextLeaderHasThemUntilTheyAreOld) {
   EXPECT_EQ(next.find("another"), nullptr);
   EXPECT_TRUE(next.take_changes(start + 3h).empty());
   ASSERT_NE(next.find("key"), nullptr);
-  EXPECT_EQ(next.find("key")->hosts(0).id(), "h1");
+  EXPECT_EQ(next.find("key")->answer.hosts(0).id(), "h1");
 
   EXPECT_EQ(next.take_changes(start + 4h).size(), 1U);
   EXPECT_EQ(next.find("key"), nullptr);
