@@ -138,6 +138,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [measurements-of-0.2](measurements-of-0.2.md) | that release's targets, every table, and the cause of each miss |
 | [measurements-of-0.3](measurements-of-0.3.md) | the first version's figures, those of commits on the way to 0.3, what the last measurement changed, and the tables that 0.3 published |
 | [measurements-of-0.4](measurements-of-0.4.md) | 0.4 in turn with 0.3: each target's verdict, every run, two last trials, and the final measurement |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | the fixes after 0.4, timed in turn with it |
 | [attacks-from-outside](attacks-from-outside.md), [operators-and-firmware](operators-and-firmware.md) | two independent checks of 0.2, and what they found |
 | [independent-check-0.3](independent-check-0.3.md) | an operator with bad luck, against 0.3's rolls and status |
 | [promise-checks](promise-checks.md), [promise-checks-of-0.2](promise-checks-of-0.2.md) | every run of the check of clients' records, and what each broke |

@@ -1,21 +1,25 @@
-# What the fixes cost the main job
-*2027-01-06*
+# What the fixes after 0.4 cost
 
-[The main job](../docs/performance.md#the-main-job) ran at `14e2698`, before the fixes of [the bugs from B1 on](bugs/README.md), and at `a0e2bb1`, after nearly all of them. The two took turns, three times each,
-on 32 cores of an AMD EPYC that ran nothing else. Every run had the seed 101. The figures are medians, with their ranges.
+*2027-01-09*
 
-    ./dev bench main-job --systems hybrid,ferry --rounds 1 --results FILE
+`202b616` and `1455c30` ran in turn, three times each, on a quiet machine with 32 cores of an AMD EPYC:
 
-| | hybrid, before | hybrid, after | post-copy, before | post-copy, after |
-| --- | --- | --- | --- | --- |
-| stall, s | 0.0052 (0.0052 to 0.0056) | 0.0053 (0.0050 to 0.0054) | 0.86 (0.85 to 1.10) | 0.98 (0.82 to 1.28) |
-| stall outside outages, s | the same | the same | 0.20 (0.19 to 0.20) | 0.21 (0.18 to 0.28) |
-| lost work, s | 0.024 (0.015 to 0.025) | 0.017 (0.016 to 0.025) | under 0.001 | under 0.001 |
-| the job, s | 86 (85 to 89) | 87 (81 to 90) | 85 (84 to 89) | 89 (82 to 90) |
-| the slowest resume, s | 1.1 (1.0 to 1.9) | 1.6 (0.7 to 2.2) | 0.28 (0.07 to 0.29) | 0.29 (0.08 to 0.41) |
-| CPU, s/GiB | 4.0 (4.0 to 4.1) | 4.0 (3.8 to 4.1) | 7.6 (7.6 to 8.4) | 7.7 (7.5 to 7.8) |
+    ./dev bench main-job big-guest --systems hybrid --rounds 1 --from-round 8420
 
-The ranges overlap for every figure, so three runs show no cost. They could hide one of a tenth or more in post-copy's stall. The machine's host kept the first run after the fixes waiting
-longest, and that run has the 0.28 s.
+Here the guest of `big-guest` was changed to meet the fixes of memory: 2 GiB, 2 vCPUs, no `huge_pages`, half zeros, and 50,000 uniform accesses a second, of which 5% write. Every run kept every promise.
 
-This job has no sparse guest on an old kernel, no bandwidth cap and no lost store. Those are where the fixes do cost, and each bug's file says how much.
+| median (range) | `202b616` | `1455c30` |
+| --- | --- | --- |
+| main job: time, s | 83.8 (76.8 to 88.7) | 75.0 (71.4 to 75.8) |
+| its stall for each guest, ms | 3.9 (3.9 to 4.2) | 3.8 (3.6 to 4.3) |
+| its lost time for each guest, ms | 5.1 (5.0 to 5.5) | 6.4 (5.3 to 7.1) |
+| its CPU, s for each GiB | 5.2 (4.8 to 5.6) | 5.1 (4.9 to 5.3) |
+| the sparse guest: time, s | 2.56 (2.53 to 2.57) | **4.64** (4.38 to 4.93) |
+| its blackout, ms | 5.5 (5.3 to 6.9) | **17.8** (17.5 to 25.8) |
+| its CPU, s for each GiB | 5.3 (5.3 to 5.7) | 7.3 (6.6 to 7.4) |
+
+The main job pays nothing that three runs can show. Its gain in time is probably that of `d7d54cd`, which lies between the two.
+The sparse guest's destination now gives memory to each touched page of zeros, and frees the reservation's slack inside the blackout. We did not time those two apart.
+
+`sparse-512gib` does not exist at `202b616`, so a first attempt timed only `b2012c0`: a blackout of 52 ms (46 to 54), where a draft of `d7d54cd` had 42.
+Pure post-copy and real VMs were not timed.

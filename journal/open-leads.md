@@ -46,3 +46,19 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - `ferry status` exits with 0 beside silent hosts, as documented: 5 is for a cell without a leader, or no store. With every disk of the store emptied and one cell's agents frozen, it counted them as unreachable, and named their rack but for [one second](bugs/status-election-clears-a-silence.md).
 - A retired member's folder does make `ferry keys rotate switch` refuse, and nothing is lost. On a running fleet the step passed once the folder was deleted, which the refusal and security.md now advise.
 - With the alarm for space raised by hand, three cordons in the next 6 s got 503, and none was in force after a power cut and `clear-alarm`. The one that a tester had confirmed was kept, so no answer was wrong in either run.
+
+## From the checks after 0.4
+*2027-01-09*. None of these has a case in the suite.
+- Shown three times, by a script that takes 16 minutes: cells forget a job one by one, so a concern can name a job that gets 404.
+- `Losses.AHostThatFailsForOneStaysClosedThoughTheRollToleratesIt` fails with 7 of 8 other seeds of the rig, and `SlowSources.OneWhoseTestIsTooShortIsBlamedIfThePatchHasBeenQuickOnManyHosts` with 2 of 8. The cause is unknown.
+  It holds up a fix of `restore_forgets_an_untried_canary` and `restore_after_a_power_cut_fails_sound_hosts`, which has a host's `Standing` say whether its level was proven. With that fix both cases passed 10 of 10, and those two tests failed.
+- `card_slows_after_a_fast_move` failed once under load. `ccd7bcb` may have cured it.
+- The API takes `"destination": ""`, `"destination_selector": ""` and `?selector=` for no restriction.
+- An agent that goes back to 0.4.0 and forward again may keep stale residents, and report false deaths.
+- An election resets the count of a silent patch's repeats, and the end of a failed roll clears `untried_level`.
+- A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder.
+- A failed probe of the hypervisor wipes a source's `no_hybrid` and its CPU's facts.
+- A destination whose data disk hangs takes no real VM that has a definition.
+- A vCPU that is pinned to a set of CPUs may land on `reserved-cpus`. An abort after the Load may leave a qcow2's bitmaps marked as in use.
+- A guest that was once verified gets two `deleted` events. A leader that reaches the store, but none of its hosts, keeps its cell.
+- `./dev stock` has not run with the new guard of an enrolled VM's disks, or the new libvirt hook.

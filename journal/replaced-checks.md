@@ -383,3 +383,19 @@ Each verdict is by a model that had not made the change.
 - tests/stock's evacuation: accepted, from reading. Its cut, limits and checks are the same, and it now also demands that the guest booted only once. Its search for AppArmor's refusals leaves out the one that the rig itself provokes.
 - `after_move_command_is_never_run` (B52): accepted, from reading. It waited for as many after-move runs as before-move runs, a count that only passes through zero when a new leader repeats some. It now demands a run for each of the 44 guests by name, which a repeat can't satisfy for another guest. Its scene and its 35 s are the same.
 - `test_so_does_a_second_reboot_of_which_libvirt_makes_no_note`: accepted, from reading. It waits for the same reason, and no longer fails if a slow libvirt gives another first. Without the fix, that reason never comes.
+
+## The first fixes after 0.4
+Independent checks, by models, read the changes up to `8eab621`. They found these **weaker or narrower**, and each is still to be made good:
+- `rebooted_host_forgets_its_cordon uncordon` accepts a closed host, since a host that was down during a restore is now cordoned. It no longer checks P127 for such a host.
+- Two tests of `SilentRacks` need two canaries, and P166 gained an exception. That is a trade for P70: no second canary is taken while the first one's rack is silent.
+- The simulator's patch command always says that no reboot is pending, so no seed reaches a silent run or its repeat.
+- `late_level_file_fails_a_sound_host` lost its silent command, which was its trigger.
+- soak_test.cc allows cordoned hosts 9 soaks and not 5, since they now soak one after another. Its count of patched hosts is stricter.
+- The lab's Linux guests have fixed UUIDs, so the chaos runs no longer make a namesake. `deleted_namesake_blocks_an_evacuation` shows what that hides.
+- The guest of tests/stock has `svm` off, so it never meets the fallback to post-copy.
+
+These were accepted:
+- `overcommit` in `storm-giants`, `GIANT` and three tests of test_short_of_memory.py. Limits, seeds and assertions are the same, and a variant with the default was added.
+- The line `ferry: no reboot is pending` in the tests' patch commands. Together they hid `upgrade_fails_a_roll_that_0_4_began`, which now has its own case.
+- The counts of lost guests in put_off_test.cc, weekend_test.cc, test_rolls.py and test_bad_patches.py, which follow P60.
+- The changes to test_package.py, test_status.py, night.test.ts, patch_end_test.cc and rolls_test.cc, and `count-vms` in the lab.

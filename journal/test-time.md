@@ -238,3 +238,9 @@ CI took 53.6 minutes for `202b616`. We replayed the scenarios' measured times th
 We kept the gaps, since they keep bursts apart for little time. The reproducers now have a worker for each core, as far as memory allows.
 
 The whole suite then passed at `489452c` in 44 minutes, beside a benchmark that took about 2.5 cores. The reproducers took 5.2 minutes, where they had taken 7.1, and the scenarios 21.8, where they had taken 23.3.
+
+## Three hundred more reproducers
+*2027-01-09*
+
+At `8eab621` the 858 reproducers took 8.4 minutes with 30 workers, and all passed at a load average of up to 73, beside builds and other tests. They mostly wait, so they now have five workers for every four cores.
+That run had two failures, both mended in `2d74e8e`: the fuzzer `forwarding` did not know a new field, and a new check of a job's window refused a change that halts it. We stopped the run before its scenarios, to run those on newer code.
