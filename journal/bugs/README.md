@@ -3,10 +3,17 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (1)
+## Open (8)
 | | |
 | --- | --- |
+| [jobs-restore-forgets-an-untried-canary](jobs-restore-forgets-an-untried-canary.md) | after a restore, nobody knew whether a host's patch had been proven |
+| [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
+| [libvirt-dry-run-misses-a-namesake](libvirt-dry-run-misses-a-namesake.md) | a dry run counts on a host that will refuse the VM for a namesake |
+| [libvirt-failed-flush-outlasts-its-source](libvirt-failed-flush-outlasts-its-source.md) | a move never ends once its destination has failed to flush a TPM or UEFI variables |
+| [host-without-landlock-draws-every-guest](memory-host-without-landlock-draws-every-guest.md) | a host that can start no model guest is chosen for each new one |
+| [hung-data-disk-refuses-every-guest](memory-hung-data-disk-refuses-every-guest.md) | while the disk above a host's data folder hangs, no model guest can move there |
+| [other-program-takes-a-sparse-guests-room](memory-other-program-takes-a-sparse-guests-room.md) | a partly touched guest's reservation is not safe from other programs |
 
 ## Partly fixed (7)
 | | |
@@ -19,7 +26,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (431)
+## Fixed (474)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -133,6 +140,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
 | [api-viewer-drowns-the-events](api-viewer-drowns-the-events.md) | a viewer's refused requests kept losses from the pager |
 | [api-viewer-fills-the-api](api-viewer-fills-the-api.md) | a viewer's event streams locked admins out |
+| [cells-cancelled-move-runs-its-command](cells-cancelled-move-runs-its-command.md) | a before-move command began after its job was cancelled |
 | [cells-deletion-misses-the-old-cell](cells-deletion-misses-the-old-cell.md) | after a restore, a running guest was said to be deleted, if a host had changed its cell |
 | [cells-dropped-move-calls-a-running-guest-lost](cells-dropped-move-calls-a-running-guest-lost.md) | after a restore, a guest that ran on a silent host was called lost |
 | [cells-dropped-move-has-no-after-command](cells-dropped-move-has-no-after-command.md) | a restored move was dropped with no after-move command |
@@ -199,6 +207,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [guest-second-run-of-a-dead-guest](guest-second-run-of-a-dead-guest.md) | a guest that had run twice was never said to have, if it died before its source was heard |
 | [guest-second-run-untold](guest-second-run-untold.md) | a guest ran on both hosts, and its move stayed `completed` |
 | [guest-shortage-frees-an-image](guest-shortage-frees-an-image.md) | an agent that was short of descriptors or memory for a moment freed an image that a split guest needed |
+| [hung-load-with-a-dead-source-never-ends](handover-hung-load-with-a-dead-source-never-ends.md) | no request could end the move of a guest that hung as it loaded |
+| [whole-guest-is-given-back-to-a-dead-process](handover-whole-guest-is-given-back-to-a-dead-process.md) | a slow guest was refused though its source could not run it |
 | [whole-guest-is-given-back-to-a-dead-source](handover-whole-guest-is-given-back-to-a-dead-source.md) | a guest that had every page was refused, and so lost |
 | [health-reads-sentences](health-reads-sentences.md) | a roll judged a host by the first words of a failed move's reason |
 | [hosts-bare-qemu-is-safe](hosts-bare-qemu-is-safe.md) | a host was called safe, and patched, under a QEMU that libvirt had not started |
@@ -216,6 +226,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-busy-hosts-are-aborted](jobs-busy-hosts-are-aborted.md) | the moves to a busy host were aborted, and begun again, without end |
 | [jobs-canary-in-each-cell](jobs-canary-in-each-cell.md) | a roll patched a host in every cell while its first canary soaked |
 | [jobs-canary-proven-late](jobs-canary-proven-late.md) | a canary that soaked empty was proven by a guest of its last seconds |
+| [jobs-cancel-opens-a-host-that-said-safe](jobs-cancel-opens-a-host-that-said-safe.md) | a cancel opened a host that had said safe while it was cut off |
 | [jobs-changed-level-skips-a-host](jobs-changed-level-skips-a-host.md) | a roll with no level never ran its patch command on a host |
 | [jobs-complete-with-a-dead-guest](jobs-complete-with-a-dead-guest.md) | an evacuation exited with 0 although a guest that it had moved was dead |
 | [jobs-crash-ends-a-patch](jobs-crash-ends-a-patch.md) | an agent's crash ends a patch before its reboot, which then kills guests |
@@ -232,8 +243,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-full-folder](jobs-full-folder.md) | a full /dev/shm lost the word that a patch had failed |
 | [jobs-guests-that-hang-together](jobs-guests-that-hang-together.md) | a roll goes on after several guests have hung together on a patched host, and woken |
 | [jobs-halt-in-one-cell](jobs-halt-in-one-cell.md) | a halted roll went on patching in its other cells |
+| [jobs-halted-roll-offers-hosts](jobs-halted-roll-offers-hosts.md) | a halted roll went on offering hosts for its patch |
 | [jobs-handover-after-the-window](jobs-handover-after-the-window.md) | a guest was handed over, and a patch ran, after the job's window had closed |
 | [jobs-hold-from-another-cell](jobs-hold-from-another-cell.md) | a roll flashed a patch that had halted a roll in another cell |
+| [jobs-host-patched-keeps-its-level](jobs-host-patched-keeps-its-level.md) | a host that was marked as patched kept its old level |
 | [jobs-late-part](jobs-late-part.md) | a job that was cancelled or paused in one cell then started in another |
 | [jobs-leader-without-the-command](jobs-leader-without-the-command.md) | a leader that lacked the patch command opened a host in mid-patch |
 | [jobs-lifted-failure](jobs-lifted-failure.md) | a failure that an operator had lifted closed its host again |
@@ -244,6 +257,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-old-level-passes](jobs-old-level-passes.md) | a roll completed with its canary back at the old level |
 | [jobs-old-patch-lock-displaces-a-newer-one](jobs-old-patch-lock-displaces-a-newer-one.md) | a restored lock made the controllers forget a patch that still ran |
 | [jobs-old-roll-opens-a-host](jobs-old-roll-opens-a-host.md) | a roll on an old store opened a host that an evacuation had closed since |
+| [jobs-one-reading-clears-a-slow-host](jobs-one-reading-clears-a-slow-host.md) | one high reading cleared a slow patched host |
 | [jobs-orphan-of-an-aborted-move](jobs-orphan-of-an-aborted-move.md) | an evacuation failed because its host kept an image that nobody needed |
 | [jobs-patch-blamed-for-the-rack](jobs-patch-blamed-for-the-rack.md) | a roll blamed its patch for a flapping switch, and for a loss on a host that it had not touched |
 | [jobs-rack-selector](jobs-rack-selector.md) | `--selector rack=r0` left out a host that the hosts file has in r0 |
@@ -255,12 +269,14 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-restore-trusts-a-failed-host](jobs-restore-trusts-a-failed-host.md) | after a restore, a roll sent guests to firmware that had killed one |
 | [jobs-restored-evacuation](jobs-restored-evacuation.md) | an evacuation from a backup completed while one of its hosts ran a guest |
 | [jobs-restored-roll-blames-a-planned-reboot](jobs-restored-roll-blames-a-planned-reboot.md) | a restored roll failed a host for a reboot that an operator had made |
+| [jobs-restored-roll-fails-a-sound-host](jobs-restored-roll-fails-a-sound-host.md) | a restored roll failed a host while it waited to be resumed |
 | [jobs-restored-roll-opens-a-host](jobs-restored-roll-opens-a-host.md) | a paused roll from a backup opened a host that had been closed since |
 | [jobs-retried-crash](jobs-retried-crash.md) | a patched host that crashed, and was retried while away, was never patched again |
 | [jobs-retry-ceiling](jobs-retry-ceiling.md) | a host that was retried after its cell's turn exceeded the job's ceilings |
 | [jobs-retry-taken-for-patched](jobs-retry-taken-for-patched.md) | a host that had only crashed was taken to be back from its patch |
 | [jobs-retry-while-away](jobs-retry-while-away.md) | a host that was retried while it was away was patched beyond the ceiling |
 | [jobs-roll-and-move-never-end](jobs-roll-and-move-never-end.md) | a roll and a move of the same guest could both run for ever |
+| [jobs-roll-by-hand-skips-a-host](jobs-roll-by-hand-skips-a-host.md) | a roll with no command and no level passed over a host |
 | [jobs-roll-counts-on-a-cordoned-host](jobs-roll-counts-on-a-cordoned-host.md) | a roll is accepted on the strength of a cordoned host's room, and then fails for lack of it |
 | [jobs-roll-does-not-count-a-death](jobs-roll-does-not-count-a-death.md) | a roll completed although a guest had died while it waited |
 | [jobs-short-test-of-a-source](jobs-short-test-of-a-source.md) | a slow source whose last guest was small halted a roll |
@@ -322,8 +338,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-guard-holds-a-host-up](libvirt-guard-holds-a-host-up.md) | the guard of a handover hung libvirtd, kept VMs on their host, or outlasted its move |
 | [libvirt-host-refuses-its-own-cpu](libvirt-host-refuses-its-own-cpu.md) | a host refused a CPU that it was running |
 | [libvirt-hung-data-disk-strands-a-vm](libvirt-hung-data-disk-strands-a-vm.md) | a real VM could not leave a host whose data disk hung |
+| [libvirt-hung-storage-freezes-the-vm](libvirt-hung-storage-freezes-the-vm.md) | a whole VM stood still while the storage of an idle disk hung |
 | [libvirt-keeper-deletes-a-definition](libvirt-keeper-deletes-a-definition.md) | an enrolled VM lost its definition if its `ferry-qemu` died in a handover while libvirtd was down |
 | [libvirt-killed-vm-shut-itself-down](libvirt-killed-vm-shut-itself-down.md) | a VM that a signal had killed was said to have shut itself down |
+| [libvirt-late-answer-kills-an-enrolled-vm](libvirt-late-answer-kills-an-enrolled-vm.md) | a libvirtd that restarted while QEMU was slow to obey Ferry ended the VM |
 | [libvirt-lease-is-lost](libvirt-lease-is-lost.md) | a lock manager holds no lease for a VM that Ferry has created or moved |
 | [libvirt-live-change-meets-the-stop](libvirt-live-change-meets-the-stop.md) | a live change that libvirt confirms just before the stop is lost in the move |
 | [libvirt-long-xml-silences-a-host](libvirt-long-xml-silences-a-host.md) | a VM with more than 1 MiB of XML had its host's reports refused |
@@ -332,6 +350,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-memory-binding-is-lost](libvirt-memory-binding-is-lost.md) | a domain's `<numatune>` did not bind its RAM |
 | [libvirt-move-erases-the-console-log](libvirt-move-erases-the-console-log.md) | every move, even an aborted one, erased a VM's console log |
 | [libvirt-move-kills-a-vm-without-disks](libvirt-move-kills-a-vm-without-disks.md) | a move ended the QEMU of a paused VM that had been enrolled by migration, or dumped |
+| [libvirt-move-leaves-things-behind](libvirt-move-leaves-things-behind.md) | a host kept a TPM's secrets or a definition of a VM that it did not run, or lacked that of one that had died there |
 | [libvirt-move-removes-a-socket](libvirt-move-removes-a-socket.md) | a move removed the Unix socket of a VM's channel |
 | [libvirt-namesake-is-destroyed](libvirt-namesake-is-destroyed.md) | a move undefined another domain of the same name, and overwrote its UEFI variables |
 | [libvirt-nested-guest-goes-by-hybrid](libvirt-nested-guest-goes-by-hybrid.md) | a VM that could run VMs moved in hybrid mode |
@@ -346,6 +365,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-power-off-unseen](libvirt-power-off-unseen.md) | a VM that had powered off while libvirtd was down was shown as running |
 | [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
+| [libvirt-refusal-resets-the-monitor](libvirt-refusal-resets-the-monitor.md) | a refused `virsh start` could say "Invalid file descriptor" instead of Ferry's reason |
 | [libvirt-refused-start-is-called-a-loss](libvirt-refused-start-is-called-a-loss.md) | an enrolled domain whose start was refused was shown as lost |
 | [libvirt-resized-while-suspended](libvirt-resized-while-suspended.md) | a suspended VM could never move once its disk was grown, for a false reason |
 | [libvirt-resume-loses-writes](libvirt-resume-loses-writes.md) | `virsh resume` on a move's waiting copy made the moved VM lose disk writes |
@@ -376,15 +396,19 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-tray-and-balloon](libvirt-tray-and-balloon.md) | after a move libvirt has an open CD tray as closed, and the balloon at the wrong size |
 | [libvirt-unguarded-moments](libvirt-unguarded-moments.md) | libvirt confirms a command at a moment at which nothing guards the domain, and the move loses it |
 | [libvirt-unheard-power-off-is-lost](libvirt-unheard-power-off-is-lost.md) | an enrolled VM that powered off while libvirtd was down was called lost |
+| [libvirt-unheard-reboot-pins-a-vm](libvirt-unheard-reboot-pins-a-vm.md) | an enrolled VM that rebooted while libvirtd restarted could never move |
 | [libvirt-valid-domains-are-misread](libvirt-valid-domains-are-misread.md) | domains that libvirt takes were refused, for false reasons |
+| [libvirt-waiting-backup-keeps-a-vm-stopped](libvirt-waiting-backup-keeps-a-vm-stopped.md) | an enrolled VM stayed stopped after an abort for as long as a backup lasted |
 | [libvirt-waiting-command-kills-an-enrolled-vm](libvirt-waiting-command-kills-an-enrolled-vm.md) | a command that waited in a handover ended an enrolled VM's QEMU |
 | [libvirt-waiting-command](libvirt-waiting-command.md) | a command that had waited out a refused handover ended the VM, or left its definition on an old disk |
 | [libvirt-waiting-enrolment-is-lost](libvirt-waiting-enrolment-is-lost.md) | a running VM is announced as lost if the host that it is enrolled on reboots before it arrives |
 | [arriving-guest-takes-its-memory-twice](memory-arriving-guest-takes-its-memory-twice.md) | a split guest without huge pages took nearly twice its size |
+| [enrolled-vms-room-is-given-away](memory-enrolled-vms-room-is-given-away.md) | a host gave a guest the memory that a running domain had yet to touch |
 | [moved-guest-grows-and-kills-a-resident](memory-moved-guest-grows-and-kills-a-resident.md) | a host took a guest for whose untouched pages it had no room |
 | [scan-skips-a-freed-page-table](memory-scan-skips-a-freed-page-table.md) | on some kernels a hybrid move could miss pages that a balloon had discarded |
 | [sparse-guest-dies-beside-its-own-reservation](memory-sparse-guest-dies-beside-its-own-reservation.md) | a guest died as it arrived, though all its memory was reserved |
 | [unreadable-limits-admit-a-guest](memory-unreadable-limits-admit-a-guest.md) | an agent that could not read its free memory took any guest |
+| [zeros-touched-in-a-precopy-get-no-memory](memory-zeros-touched-in-a-precopy-get-no-memory.md) | a guest died on pages that had been reserved for it |
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [plan-says-that-it-fits](plan-says-that-it-fits.md) | `ferry plan` said "It fits" of rolls that could not be done |
 | [recover-discards-a-newer-disk](recover-discards-a-newer-disk.md) | a recovery dropped confirmed writes that another member's sound disk held |
@@ -392,6 +416,31 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [restore-deletion-misses-a-presumed-loss](restore-deletion-misses-a-presumed-loss.md) | after a second restore, a deletion was called done while its guest ran |
 | [returned-guest-gets-a-new-key](returned-guest-gets-a-new-key.md) | a guest that had come back from a false loss was shown in a false conflict |
 | [returned-guests-move-stays-lost](returned-guests-move-stays-lost.md) | a guest came back after it was deleted as lost, and its move stayed `lost` |
+| [rolls-canary-is-discarded-as-its-guest-arrives](rolls-canary-is-discarded-as-its-guest-arrives.md) | a late report cost a canary its soak |
+| [rolls-canary-is-proven-by-a-suspended-vm](rolls-canary-is-proven-by-a-suspended-vm.md) | a VM that executed nothing proved a canary |
+| [rolls-canary-passes-despite-a-restart](rolls-canary-passes-despite-a-restart.md) | a canary passed although its guest had restarted on it |
+| [rolls-dry-run-fits-a-job-that-cannot-finish](rolls-dry-run-fits-a-job-that-cannot-finish.md) | a dry run fitted a job that then moved nothing |
+| [rolls-election-fails-a-host-of-a-silent-rack](rolls-election-fails-a-host-of-a-silent-rack.md) | a new leader failed a host that was away with its whole rack |
+| [rolls-election-forgets-a-hosts-speed](rolls-election-forgets-a-hosts-speed.md) | a slow canary passed after an election |
+| [rolls-election-shortens-the-longest-patch](rolls-election-shortens-the-longest-patch.md) | a roll began a patch that could not end in its window |
+| [rolls-finished-cell-is-not-watched](rolls-finished-cell-is-not-watched.md) | a cell that had ended its part saw no harm while the job ran on |
+| [rolls-firmware-that-silences-a-rack-reaches-two](rolls-firmware-that-silences-a-rack-reaches-two.md) | firmware that cut off its rack was given to a second rack |
+| [rolls-flapping-rack-is-not-set-aside](rolls-flapping-rack-is-not-set-aside.md) | a roll began hosts in a rack that was known to flap |
+| [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
+| [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |
+| [rolls-job-gives-up-on-room-that-is-briefly-away](rolls-job-gives-up-on-room-that-is-briefly-away.md) | a job said "fits nowhere" of a cell that was not steady |
+| [rolls-never-canary-guest-goes-to-a-canary](rolls-never-canary-guest-goes-to-a-canary.md) | a guest with `never_canary` was the first on an unproven patch |
+| [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
+| [rolls-other-moves-restart-an-empty-canarys-soak](rolls-other-moves-restart-an-empty-canarys-soak.md) | any move in the cell started an empty canary's soak again |
+| [rolls-plan-counts-a-notice-twice](rolls-plan-counts-a-notice-twice.md) | `ferry plan` counted a notice once for each cell |
+| [rolls-restored-roll-skips-its-soaks](rolls-restored-roll-skips-its-soaks.md) | a restored roll soaked no host that was patched after its backup |
+| [rolls-roll-fails-for-the-room-of-a-discarded-canary](rolls-roll-fails-for-the-room-of-a-discarded-canary.md) | a roll failed for want of room while its first canary stood empty |
+| [rolls-roll-ignores-if-unmovable-for-a-crowded-host](rolls-roll-ignores-if-unmovable-for-a-crowded-host.md) | `if_unmovable` was ignored if each guest fitted, but not all |
+| [rolls-roll-with-to-hosts-never-soaks](rolls-roll-with-to-hosts-never-soaks.md) | a roll patched every host with no soak, if no guest could go to its canary |
+| [rolls-room-is-held-for-a-guest-that-keeps-its-spread](rolls-room-is-held-for-a-guest-that-keeps-its-spread.md) | room was kept for ever for a guest that could not use it |
+| [rolls-room-is-made-on-bad-firmware](rolls-room-is-made-on-bad-firmware.md) | a guest stepped aside to a patch that had killed a guest |
+| [rolls-short-switch-outage-halts-a-roll](rolls-short-switch-outage-halts-a-roll.md) | an outage of a switch of about 3 s halted a good roll |
+| [rolls-veto-stops-the-making-of-room](rolls-veto-stops-the-making-of-room.md) | a veto or a notice kept a job from making room for other hosts |
 | [rotation-renews-the-thief](rotation-renews-the-thief.md) | the recipe for a stolen signing key gave the thief a new certificate |
 | [short-destination-kills-a-resident](short-destination-kills-a-resident.md) | a move to a host that was short of memory killed its agent again and again, and at times a guest |
 | [sizes-abort-freezes-a-giant](sizes-abort-freezes-a-giant.md) | aborting a pre-copy froze a large guest for seconds |
@@ -403,6 +452,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-backup-says-never-started](status-backup-says-never-started.md) | after a restore, a guest that had run and been lost was shown as never started |
 | [status-dead-in-a-backup](status-dead-in-a-backup.md) | after a restore, a running guest got 404 if the backup had its host as dead |
 | [status-deleted-guest-is-presumed-lost](status-deleted-guest-is-presumed-lost.md) | a guest that is being deleted is shown as presumed lost |
+| [status-deleted-guest-returns-in-another-cell](status-deleted-guest-returns-in-another-cell.md) | a deleted guest came back as lost when its host joined another cell |
 | [status-deletion-after-a-restore](status-deletion-after-a-restore.md) | after a restore, a guest was called deleted while it ran |
 | [status-election-clears-a-silence](status-election-clears-a-silence.md) | an election says for a second that a silent host is no longer a concern |
 | [status-election-clears-an-old-trouble](status-election-clears-an-old-trouble.md) | an election cleared a presumed loss and a stuck job for five minutes |
