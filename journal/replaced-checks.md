@@ -399,3 +399,9 @@ These were accepted:
 - The line `ferry: no reboot is pending` in the tests' patch commands. Together they hid `upgrade_fails_a_roll_that_0_4_began`, which now has its own case.
 - The counts of lost guests in put_off_test.cc, weekend_test.cc, test_rolls.py and test_bad_patches.py, which follow P60.
 - The changes to test_package.py, test_status.py, night.test.ts, patch_end_test.cc and rolls_test.cc, and `count-vms` in the lab.
+
+Another such check read the changes from there to `fc6f244`. These are **weaker or narrower** too:
+- `running_job_forgets_its_finished_cells` and `failed_job_is_announced_as_completed` no longer set their scene, since no part of a job completes or fails before the others. A cancelled part still ends early, and may give a new scene. For the same reason test_events.py no longer sees a `part_completed` before a restart.
+- `Jobs.ALatePartStartsNothing...` now always hears that the other part is through.
+
+It accepted the changes to ledger_test.cc, the fuzzer `forwarding` and pages.test.ts. `unlisted_canary_does_not_halt_its_roll` and `retried_while_away_is_patched_beside_another` no longer expect a patch beside a skipped host's running command, which was a bug.
