@@ -405,3 +405,8 @@ Another such check read the changes from there to `fc6f244`. These are **weaker 
 - `Jobs.ALatePartStartsNothing...` now always hears that the other part is through.
 
 It accepted the changes to ledger_test.cc, the fuzzer `forwarding` and pages.test.ts. `unlisted_canary_does_not_halt_its_roll` and `retried_while_away_is_patched_beside_another` no longer expect a patch beside a skipped host's running command, which was a bug.
+
+## A move just after a revert
+`test_a_move_that_has_begun_fails_after_a_revert` failed once at `ff29fdf`: the source refused its last move before any offer. A look that falls inside a revert finds an obstacle, which is reported until the next look.
+That showed in 2 of 36 probes, for 0.6 and 0.7 s. The test ordered its move at once, as no leader would. It and its twin now wait for the VM to be movable.
+An independent check, by a model, found the test wrong, and a first draft too lenient, since that waited for up to 180 s. The limit is now a leader's own 5 s, as it proposed.

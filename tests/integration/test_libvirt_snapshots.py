@@ -23,6 +23,11 @@ def disk_of(vm, *how, **where):
     return vm.virsh("domblklist", *how, **where).split()[-1]
 
 
+def await_movable(vm):
+    """An obstacle seen in a revert lasts until the next look. A leader waits kPatienceForRoom."""
+    system.wait_until(lambda: not vm.condition().get("unmovable"), "the VM to be movable", 5)
+
+
 @with_linux
 def test_a_vm_is_defined_before_the_job_of_its_arrival_ends():
     bed = LinuxAgents()
@@ -79,6 +84,7 @@ def test_a_vm_that_is_reverted_has_its_old_memory_and_is_still_a_guest():
     bed.await_libvirt(bed.b)
     until(lambda: vm.state(bed.b) == "RUNNING", "the new agent to find it")
     assert vm.virsh("snapshot-delete", "before") == ""
+    await_movable(vm)
     bed.move(vm, to=bed.a, mode="HYBRID").completes()
     assert vm.shell("cat /mark") == "before"
 
@@ -93,6 +99,7 @@ def test_a_move_that_has_begun_fails_after_a_revert():
     move.repeat_order()
     move.aborts()
     bed.virsh_shows(vm)
+    await_movable(vm)
     bed.move(vm, to=bed.c, mode="HYBRID").completes()
 
 
