@@ -11,3 +11,6 @@
 **Cost.** A true verdict may come later.
 
 **Test.** `job_gives_up_on_room_that_is_briefly_away`, and `Patience.AJobWaitsForRoomThatIsOnlyAway`.
+
+**The first fix caused a hang of two minutes.** It waited for every host to be steady, even a closed one, which offers no room. Emptied hosts that were being rebooted thus held up four jobs, and the audit failed at `ff29fdf`.
+Only hosts that take guests must now be steady. `Patience.AClosedHostThatKeepsRebootingHoldsUpNoVerdict` shows it. In the audit the last job had ended 125 s after the faults, or never. In seven runs it now ended within 13 s.

@@ -12,6 +12,7 @@ bool awaits_a_host(const Model& model, Duration waited) {
   if (!model.cell->resynced && waited < kPatienceForHosts - kPatienceForRoom) return true;
   return std::ranges::any_of(model.hosts(), [&](const auto& entry) {
     const Host& host = entry.second;
+    if (!host.status->takes_guests && !host.status->reopening) return false;  // it has no room
     if (!host.status->reachable || host.is_on_fallback()) {
       return waited < kPatienceForHosts - kPatienceForRoom;
     }
@@ -44,7 +45,10 @@ bool has_waited_for_room(const Model& model, const Job& job, bool is_stuck) {
   if (awaits_a_host(model, model.now() - job.stuck->since) || awaits_a_move(model, *job.stuck)) {
     job.stuck->steady_since = model.now();
   }
-  return model.now() - job.stuck->steady_since >= kPatienceForRoom;
+  const bool hears_all = std::ranges::all_of(
+      model.hosts(), [](const auto& entry) { return entry.second.status->reachable; });
+  return model.now() - job.stuck->steady_since >= kPatienceForRoom &&
+         (hears_all || model.now() - job.stuck->since >= kPatienceForHosts);
 }
 
 }  // namespace ferry::fleet

@@ -116,6 +116,21 @@ TEST(Patience, AJobWaitsForRoomThatIsOnlyAway) {
   }
 }
 
+TEST(Patience, AClosedHostThatKeepsRebootingHoldsUpNoVerdict) {
+  Rig rig(1, 3, 2048);
+  rig.create("web", "r0h0", 1536);
+  rig.create("other", "r0h1", 1536);
+  rig.command("cordon_host { host: 'r0h2' }");
+  rig.submit("kind: migrate vm: 'web'");
+  for (int reboots = 0; reboots < 5; ++reboots) {
+    rig.hosts.power_off(rig.hosts["r0h2"]);
+    rig.run(2500ms);
+    rig.hosts.power_on(rig.hosts["r0h2"]);
+    rig.run(1s);
+  }
+  EXPECT_EQ(rig.job().state(), api::Job::failed);
+}
+
 TEST(CrowdedHosts, OneGuestsPolicyAnswersForAll) {
   for (const std::string wanted : {"skip_host", "wait", "command"}) {
     Rig rig(1, 2, 2048, {.unmovable_command = true});
