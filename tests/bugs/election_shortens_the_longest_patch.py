@@ -15,7 +15,7 @@ def check():
     fleet.start()
     fleet.boot("web", "r0h2")
     end = time.time() + 50
-    fleet.roll(soak_s=1, not_after=end)
+    fleet.roll(soak_s=1, not_after=end, patch_deadline_s=45)
     until(lambda: fleet.flashes, "the first patch", 10)
     time.sleep(22)
     if not CONTROL:

@@ -28,6 +28,15 @@ Changes delayed(const Changes& changes, Duration delay) {
   return later;
 }
 
+// How many rounds of patches and soaks follow the canary's, until so many other cells have been
+// lent a place (fleet/jobs/places.h).
+int rounds_to_open(size_t cells, uint32_t canary_hosts) {
+  if (cells < canary_hosts) return 0;
+  int rounds = 0;
+  for (size_t proven = 1; 2 * proven - 1 < cells; proven *= 3) ++rounds;
+  return rounds;
+}
+
 void in_parallel(const std::vector<Part*>& parts, const std::function<void(Part&)>& task) {
   static const size_t kCores = std::thread::hardware_concurrency();
   std::atomic<size_t> next = 0;
@@ -92,17 +101,25 @@ class FleetRoll {
   void begin_those_due() {
     bool on_trial = inventory_.canary_hosts() > 0 && inventory_.evacuate().empty();
     Duration earliest{};
+    Duration round{};
+    size_t borrowers = 0;
     for (size_t index = 0; index < parts_.size(); ++index) {
       Part& part = parts_[index];
-      if (const auto after = part.layout.after_cell; !part.roll) {
+      const auto after = part.layout.after_cell;
+      borrowers += !on_trial && !after && part.layout.job.request().hosts_size() > 0;
+      if (!part.roll) {
         if (after && !parts_[*after].has_ended()) continue;
-        begin(index, after ? std::max(earliest, parts_[*after].ended()) : earliest, on_trial);
+        begin(index,
+              after ? std::max(earliest, parts_[*after].ended())
+                    : earliest + rounds_to_open(borrowers, inventory_.canary_hosts()) * round,
+              on_trial);
       }
       if (!on_trial) continue;
       const std::optional<double> passed_s = part.roll->tally().canary_passed_s;
       if (!passed_s && !part.has_ended()) return;
       on_trial = !passed_s;
-      earliest = passed_s ? part.began + from_seconds(*passed_s) : part.ended();
+      round = from_seconds(passed_s.value_or(0));
+      earliest = passed_s ? part.began + round : part.ended();
     }
   }
 

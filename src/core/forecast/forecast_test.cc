@@ -138,7 +138,7 @@ TEST(Forecast, CellsShareABudget) {
 }
 
 TEST(Forecast, CellsThatShareABudgetStillWaitForTheCanary) {
-  const std::string roll = three_cells() + "patch_s: 1000 max_hosts_down: 3 ";
+  const std::string roll = three_cells() + "patch_s: 1000 max_hosts_down: 3 canary_hosts: 3 ";
   const double with_budget = seconds_of(roll + "rules { budgets { name: 'b' max_moving: 1 } }");
   EXPECT_NEAR(with_budget, seconds_of(roll) + 100, 35);
 }

@@ -1,5 +1,7 @@
 #include "core/forecast/hosts.h"
 
+#include <cfloat>
+
 #include <random>
 
 #include "base/check.h"
@@ -74,18 +76,20 @@ void Hosts::submit(const CellLayout& cell, Time now) {
   *command.mutable_submit_job() = cell.job;
   command.mutable_submit_job()->set_id(kJob);
   leader_.handle_command(fleet::CommandId(), command, now);
+  command.mutable_job_news()->set_job(kJob);
+  api::Job& first = (*command.mutable_job_news()->mutable_parts())["first"];
+  first.set_part_is_through(true);
+  // An inventory has no patch deadline, for which the first patch would have to leave time.
+  first.set_longest_patch_s(DBL_MIN);
   if (!cell.has_canary) {
-    // This cell's time begins when the canary has passed. The caller adds the wait.
-    command.mutable_job_news()->set_job(kJob);
-    api::Job& first = (*command.mutable_job_news()->mutable_parts())["first"];
-    first.set_part_is_through(true);
+    // This cell's time begins when it is lent a place. The caller adds the wait.
     std::set<std::string> kinds;
     for (const auto& [name, report] : cell.hosts) {
       kinds.emplace(fleet::labelled(report).value_of("hardware").value_or(""));
     }
     first.mutable_canary()->mutable_proven()->Add(kinds.begin(), kinds.end());
-    leader_.handle_command(fleet::CommandId(), command, now);
   }
+  leader_.handle_command(fleet::CommandId(), command, now);
   // True if the job has no part in this cell.
   job_has_ended_ = !leader_.job(JobId(kJob), {.limit = 0});
 }

@@ -15,6 +15,7 @@
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/model/node_room.h"
 #include "core/fleet/observe/observer.h"
+#include "core/fleet/status/job_views.h"
 #include "wire/machine.h"
 #include "wire/regions.h"
 
@@ -97,6 +98,14 @@ std::optional<Reply> check_hosts(const Model& model, const Request& request) {
   return std::nullopt;
 }
 
+bool could_patch_nothing(const Model& model, const Job& proposed) {
+  return lacks_time_to_patch(model, proposed) && window_left_s(model, proposed) > 0 &&
+         std::ranges::any_of(model.hosts(), [&](const auto& entry) {
+           const Request& request = proposed.request();
+           return covers(request, entry.second) && !shows_level(request, entry.second);
+         });
+}
+
 Reply submit(Model& model, const Command::SubmitJob& command) {
   const Request& request = command.request();
   if (!Request::Kind_IsValid(request.kind()) || !api::Mode_IsValid(request.mode())) {
@@ -144,8 +153,13 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
   }
 
   if (request.dry_run()) {
+    const Job proposed = Model::propose(record);
+    if (request.must_fit() && !command.is_late() && could_patch_nothing(model, proposed)) {
+      return refuse(Error::impossible, "nothing was started, since {}",
+                    why_no_first_patch(proposed));
+    }
     Reply reply;
-    *reply.mutable_plan() = dry_run(model, Model::propose(record));
+    *reply.mutable_plan() = dry_run(model, proposed);
     return reply;
   }
   // A store that was half written or rolled back may still tie hosts to this id.

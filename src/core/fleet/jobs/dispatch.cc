@@ -490,6 +490,7 @@ void start(Model& model, const Job& job, const Vm& vm, const Host& source, const
     model.outbox.approvals.push_back({MigrationId(spec.id())});
   }
   intent.released = !parked && !intent.awaits_approval;
+  if (intent.released) migration.released_at = model.now();
   intent.source_ordered_at = model.ask(source);
 }
 
@@ -528,14 +529,6 @@ bool blocks_a_rescue(const Model& model, const Migration& migration, bool any_re
          is_suspect(model, *migration.destination);
 }
 
-bool keeps_guest_from_test(const Model& model, const Migration& migration) {
-  const Host& source = *migration.source;
-  const Job* job = model.job_of(migration);
-  return job && is_under_test(*job, source) && is_due_for_test(model, source) &&
-         source.status->waiting_guests == 0 && is_parked(migration) &&
-         migration.intent->abort_reason.empty() && is_suspect(model, *migration.destination);
-}
-
 void withdraw_unwanted_moves(Model& model) {
   const bool any_rescue = std::ranges::any_of(model.jobs(), [](const auto& entry) {
     return entry.second.request().urgent() && entry.second.may_start_moves();
@@ -567,6 +560,7 @@ void release(Model& model, const Migration& migration) {
                            because(wire::WITHDRAWN, "its leader left before letting it go"));
   }
   model.edit(migration).released = true;
+  if (intent.ours()) migration.released_at = model.now();
 }
 
 std::map<const Vm*, PlannedStep> steps_of(const Survey& survey, Index job, const Moves& moves) {

@@ -8,8 +8,10 @@
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/notices.h"
+#include "core/fleet/jobs/places.h"
 #include "core/fleet/jobs/put_off.h"
 #include "core/fleet/jobs/soak.h"
+#include "core/fleet/jobs/turns.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/status/job_views.h"
 
@@ -20,9 +22,6 @@ using Canary = api::Canary;
 
 // Each host that was proven without a mishap lets this many be unproven.
 constexpr uint32_t kGrowth = 2;
-// The other cells' news comes twice a second.
-constexpr Duration kNewsTakes = 1500ms;  // there and back
-constexpr Duration kNewsLasts = 3s;
 // A roll aims to be done when this much of its window has passed.
 constexpr double kWindowToUse = 0.75;
 
@@ -30,19 +29,12 @@ uint32_t less(uint32_t a, uint32_t b) { return a - std::min(a, b); }
 
 bool is_unproven(const Host& host) { return is_down(host) || host.is_soaking(); }
 
-bool has_had_its_turn(const api::Job& part) { return is_through(part) || part.turn_has_passed(); }
-
 // A part is through as soon as its last host is patched. If it has given up on some of its guests,
 // its canary may wait for them for ever.
 bool has_canary_to_soak(const api::Job& part) {
   const Canary::State state = part.canary().state();
   return part.ended_at() == 0 &&
          (state == Canary::soaking || (state == Canary::loading && part.vms().waiting() == 0));
-}
-
-bool has_news(const Model& model, const Job& job) {
-  return job.record->view().cells_size() < 2 ||
-         (job.watch.news_at && model.now() - *job.watch.news_at < kNewsLasts);
 }
 
 void hold(Model& model, const Job& job, const std::string& doubt) {
@@ -155,8 +147,31 @@ void mark_untried_patches(Model& model, const Job& job) {
   }
 }
 
+// Fills in what this cell lends or wants (places.h), and returns how many places it may use.
+uint32_t share_places(const Model& model, const Job& job, const Tally& tally, uint32_t unproven,
+                      Canary::Places& places) {
+  const api::Job& view = job.record->view();
+  // Its last hosts have been well for the soak time, and will get no guest.
+  if (view.part_is_through() && !view.part_is_watched()) unproven = 0;
+  if (tally.proven == 0) {
+    const bool has_turn = view.after_cell().empty() && !has_had_its_turn(view);
+    places.set_has_one(unproven > 0);
+    places.set_wants_one(unproven > 0 || (has_turn && tally.waiting + tally.emptying > 0));
+    return borrow_place(model, job, places);
+  }
+  const uint32_t earned =
+      std::max({job.request().canary_hosts(), kGrowth * tally.spotless, kGrowth});
+  if (!tally.has_carried_guests) return earned;
+  const uint32_t least = has_had_its_turn(view) ? 0 : 1;
+  const uint32_t kept =
+      std::max(least, less(earned, places_wanted_elsewhere(job, places.hardware())));
+  places.set_lent(less(earned, std::max(kept, unproven)));
+  return kept;
+}
+
 void allow_hosts(Model& model, const Job& job) {
   job.watch.allowances.clear();
+  job.watch.awaits_place = false;
   if (job.request().canary_hosts() == 0) return;
   const Canary& recorded = job.record->view().canary();
   Canary canary;
@@ -173,11 +188,17 @@ void allow_hosts(Model& model, const Job& job) {
     any_proven |= is_proven;
     const bool waits =
         !is_proven && tally.unproven == 0 && is_tried_in_other_cell(model, job, hardware);
-    const uint32_t limit =
-        waits ? 0 : std::max(job.request().canary_hosts(), kGrowth * tally.spotless);
+    uint32_t limit = waits ? 0 : std::max(job.request().canary_hosts(), kGrowth * tally.spotless);
     // Firmware can flood its switch, so only a proven patch goes on past a rack that is silent.
     const bool goes_past = tally.proven > 0 || (is_proven && tally.racks_set_aside.size() < 2);
     const uint32_t unproven = tally.unproven - (goes_past ? tally.set_aside : 0);
+    if (job.has_other_parts()) {
+      Canary::Places& places = *canary.mutable_places()->add_kinds();
+      places.set_hardware(hardware);
+      const uint32_t share = share_places(model, job, tally, unproven, places);
+      if (is_proven && !is_proven_by_older_leader(job, hardware)) limit = std::min(limit, share);
+      job.watch.awaits_place |= is_proven && limit == 0 && places.wants_one();
+    }
     job.watch.allowances[hardware] = {.to_empty = less(limit, unproven + tally.emptying),
                                       .to_patch = less(limit, unproven),
                                       .as_canaries = !is_proven};
@@ -222,45 +243,13 @@ uint32_t width_of(const Model& model, const Job& job) {
   return std::min(ceiling, saturated<uint32_t>(std::ceil(work_s / left_s)));
 }
 
-// When a ceiling is too low to share, cells take turns. One with nothing to do may be through
-// before its own turn has come.
-void take_turn(Model& model, const Job& job) {
-  std::string cell = job.record->view().after_cell();
-  if (cell.empty()) return;
-  for (size_t left = job.watch.other_parts.size(); left > 0 && !cell.empty(); --left) {
-    const api::Job* part = find(job.watch.other_parts, cell);
-    if (part == nullptr || !has_had_its_turn(*part)) return;
-    cell = part->after_cell();
-  }
-  if (cell.empty()) model.edit(job).mutable_view()->clear_after_cell();
-}
-
-// A cell has work again if a host is retried after its turn. Its share is another's by then, so it
-// waits until no other cell is at work, and they must have heard that it waits. Of two that wait,
-// the earlier goes first.
-void take_another_turn(Model& model, const Job& job) {
-  const api::Job& view = job.record->view();
-  std::optional<Time>& since = job.watch.asks_for_turn_since;
-  if (!view.turn_has_passed() || view.part_is_through()) return since.reset();
-  if (!since) since = model.now();
-  if (!has_news(model, job) || job.watch.news_at < *since + kNewsTakes) return;
-  bool is_later = false;
-  for (const std::string& cell : view.cells()) {
-    is_later |= cell == model.leadership.cell.value;
-    const api::Job* part = find(job.watch.other_parts, cell);
-    if (part && !is_through(*part) && !(is_later && part->turn_has_passed())) return;
-  }
-  model.edit(job).mutable_view()->clear_turn_has_passed();
-  since.reset();
-}
-
 // Waiting for a window, a patch, a soak or another cell counts as progress, since each of those
 // waits has its own end.
 void note_progress(Model& model, const Job& job) {
   const auto is_timed = [&](const Host* host) {
     const bool is_patched = host->phase() == Phase::PATCHING || host->phase() == Phase::CHECKING;
     return (is_patched && job.request().patch_deadline_s() > 0) ||
-           (host->is_soaking() && host->watch.soak.counted_at && !host->watch.awaits_quick_source);
+           (host->is_soaking() && host->watch.soak.counted_at && !host->watch.awaits_speed_test);
   };
   const auto advances = [&](const Migration* migration) {
     return model.job_of(*migration) == &job && model.now() - migration->progress->advanced_at < 2s;
@@ -277,7 +266,7 @@ void note_progress(Model& model, const Job& job) {
   const bool waits = !job.may_start_moves() && !(view.stuck() && only_lacks_news);
   if (std::exchange(job.watch.done, done) != done || waits || lacks_time_to_patch(model, job) ||
       model.unix_time() < job.notices_end_at || view.part_is_through() ||
-      view.canary().state() == Canary::waiting ||
+      view.canary().state() == Canary::waiting || job.watch.awaits_place ||
       std::ranges::any_of(model.totals->in_flight, advances) ||
       std::ranges::any_of(job.status->hosts, is_timed)) {
     job.watch.progress_at = model.awake();
@@ -362,8 +351,7 @@ uint64_t abilities_of(const Host& host) {
 }
 
 void guard(Model& model, const Job& job) {
-  take_turn(model, job);
-  take_another_turn(model, job);
+  take_turns(model, job);
   job.watch.too_early = model.unix_time() < job.request().not_before();
   // Whatever halts one part stops all, though it may say nothing against the patch.
   job.watch.halted_in.clear();

@@ -19,7 +19,8 @@ std::string examine_hosts(Model& model, const Job& job);
 void excuse_earlier_harm(const Model& model, records::Job& record);
 // The guests that have died on a roll's hosts, and that it does not count; empty if there are none.
 std::string describe_other_losses(const Model& model, const Job& job);
-// Another job takes this host. If it is unwell the roll halts, since it would forget the evidence.
+// Another job takes this host. If it is unwell, or a canary that has yet to pass, the roll halts,
+// since it would forget the evidence.
 void note_rescue(Model& model, const Job& roll, const Host& host);
 
 // Counts the moves that have ended since the last call for or against their destinations.

@@ -161,8 +161,7 @@ void note_patch_time(Model& model, const Job& job, const Host& host) {
   // An earlier leader's clock may be wrong, but no patch outlasts its deadline.
   const double began_at = host.attempt().patch_began_at;
   if (began_at > 0 && !host.watch.saw_patch_begin) {
-    const uint32_t deadline_s = job.request().patch_deadline_s();
-    const double most_s = deadline_s > 0 ? deadline_s : kDefaultPatchDeadlineS;
+    const double most_s = longest_allowed_patch_s(job);
     taken_s = std::max(taken_s, std::min(model.unix_time() - began_at, most_s));
   }
   if (taken_s > job.record->view().longest_patch_s()) {

@@ -312,6 +312,8 @@ TEST(Losses, AHostThatFailsForOneStaysClosedThoughTheRollToleratesIt) {
   ASSERT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::soaking; }));
   ModelHosts::Host& canary = rig.hosts[rig.job().canary().hosts(0)];
   const std::string name = canary.self.host();
+  // A source that has yet to learn that its move is complete would keep the lost guest's image.
+  rig.run(1s);
   rig.hosts.kill_guest(canary, std::string(canary.images.begin()->first));
   ASSERT_TRUE(rig.run_until([&] { return rig.job().failures_size() == 1; }));
   EXPECT_THAT(rig.job().failures(0).reason(), HasSubstr("was lost on it"));

@@ -788,7 +788,7 @@ TEST(Rolls, ARollGoesNoWiderThanItsWindowNeeds) {
   for (const auto& [window_s, width] : {std::pair(2000, 1U), std::pair(40, 4U)}) {
     Rig rig(2, 12, 2048);
     rig.command("submit_job { id: 'job' max_hosts_down: 4 request { " + kRoll +
-                "canary_hosts: 1 } }");
+                "canary_hosts: 1 patch_deadline_s: 30 } }");
     rig.command(fmt::format("change_job {{ job: 'job' change {{ not_after: {} }} }}",
                             rig.job().created_at() + window_s));
     size_t most = 0;

@@ -205,6 +205,52 @@ TEST(Soaks, TheCanaryOfACancelledRollIsStillOneAndSoaksInTheNext) {
   EXPECT_FALSE(rig.command(create).has_error());
 }
 
+TEST(Soaks, TheCanaryOfAFailedRollIsStillOne) {
+  Rig rig(1, 2, 2048);
+  rig.create("vm", "r0h1", 512);
+  rig.create("pinned", "r0h1", 512, "host_selector: 'name=r0h1'");
+  rig.command("cordon_host { host: 'r0h0' }");
+  rig.submit(roll());
+  ASSERT_EQ(rig.finish().state(), api::Job::failed);
+  ASSERT_EQ(count_flashed(rig), 1U);
+  rig.command("uncordon_host: 'r0h0'");
+  keep_off_canaries(rig, "name");
+  rig.run(2s);
+  const std::string create = "create_vm { id: 'new' memory_mib: 256 host: 'r0h0' }";
+  EXPECT_THAT(rig.command(create).error().message(), HasSubstr("is a canary"));
+}
+
+TEST(Soaks, TheRescueOfACanaryHaltsItsRoll) {
+  Rig rig(1, 4, 2048);
+  rig.create("vm", "r0h3", 512);
+  rig.submit(roll());
+  ASSERT_TRUE(await_soak(rig));
+  rig.submit("hosts: 'r0h0' urgent: true", "rescue");
+  EXPECT_EQ(rig.finish("rescue").state(), api::Job::completed);
+  rig.run(60s);
+  EXPECT_EQ(count_flashed(rig), 1U);
+  EXPECT_THAT(rig.job().reason(), HasSubstr("its canary r0h0 was rescued"));
+  rig.command("resume_job: 'job'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST(Soaks, AFailedHostStillCountsOnceItHasBeenRescued) {
+  Rig rig(1, 5, 2048);
+  rig.create("vm", "r0h4", 512);
+  rig.submit(roll() + "max_failed_hosts: 1");
+  for (const uint32_t reboots : {1, 2}) {
+    ASSERT_TRUE(await_soak(rig));
+    rig.run(2s);
+    const std::string host = rig.vm("vm").host();
+    condition(rig, host, "vm").set_reboots(reboots);
+    rig.run(1s);
+    rig.submit("hosts: '" + host + "' urgent: true", host);
+    ASSERT_EQ(rig.finish(host).state(), api::Job::completed);
+    ASSERT_EQ(rig.job().halted(), reboots == 2);
+  }
+  EXPECT_EQ(count_flashed(rig), 2U);
+}
+
 TEST(Soaks, NoJobWaitsForACanaryThatNoRollIsTrying) {
   for (const std::string& request : {roll("r0h1"), std::string("hosts: 'r0h1' ")}) {
     Rig rig(1, 2, 2048);
@@ -263,6 +309,34 @@ TEST(Evidence, ANewLeaderKnowsHowFastAHostWasBeforeItsPatch) {
   rig.command("resume_job: 'job'");
   rig.run(40s);
   EXPECT_THAT(rig.job().held(), HasSubstr("much slower"));
+}
+
+TEST(Evidence, ACanaryThatWasNeverMeasuredIsComparedWithUnpatchedHosts) {
+  for (const uint64_t slowdown : {1, 50}) {
+    Rig rig(1, 3, 8192);
+    rig.hosts.pages_per_step = 2048;
+    rig.hosts["r0h0"].slowdown = slowdown;
+    for (const char* name : {"a", "b", "c"}) rig.create(name, "r0h1", 768);
+    rig.submit(roll("r0h0") + "hosts: 'r0h1'");
+    rig.run_until([&] { return rig.job().state() != api::Job::running; }, 900s);
+    EXPECT_EQ(rig.job().state(), slowdown == 1 ? api::Job::completed : api::Job::paused);
+    EXPECT_EQ(count_flashed(rig), slowdown == 1 ? 2U : 1U);
+    EXPECT_THAT(rig.job().reason(), HasSubstr(slowdown == 1 ? "" : "slower than unpatched hosts"));
+  }
+}
+
+TEST(Evidence, AFirstPatchIsTakenToNeedItsWholeDeadline) {
+  Rig rig(1, 2, 2048);
+  const std::string request = roll() + "must_fit: true not_after: " +
+                              std::to_string(to_seconds(rig.now.time_since_epoch()) + 200);
+  EXPECT_THAT(rig.submit(request + " dry_run: true").error().message(),
+              HasSubstr("its first patch may take 3600 s"));
+  rig.submit(request);
+  rig.run(20s);
+  EXPECT_EQ(count_flashed(rig), 0U);
+  EXPECT_THAT(rig.job().reason(), HasSubstr("a shorter patch deadline"));
+  rig.command("change_job { job: 'job' change { patch_deadline_s: 170 } }");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
 TEST(Evidence, ANewLeaderKnowsWhenAPatchBegan) {

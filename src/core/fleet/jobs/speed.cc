@@ -1,5 +1,11 @@
 #include "core/fleet/jobs/speed.h"
 
+#include <cmath>
+#include <ranges>
+
+#include "core/fleet/jobs/guard.h"
+#include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/symptoms.h"
 #include "core/fleet/planner/pace.h"
 
 namespace ferry::fleet {
@@ -30,17 +36,68 @@ double shares_of(const Host& source, const Host& host) {
   }));
 }
 
+double best_rate_of(const Host& host) {
+  return std::max(host.watch.best_rate, host.findings().best_rate);
+}
+
 bool was_never_quick(const Host& host) {
-  return host.watch.best_rate * kMuchSlower < host.attempt().before.rate;
+  return best_rate_of(host) * kMuchSlower < host.attempt().before.rate;
+}
+
+bool is_unmeasured_canary(const Host& host) {
+  return host.attempt().before.rate == 0 && host.is_soaking() && has_untried_patch(host);
+}
+
+void note_slow_feed(Model& model, const Host& host) {
+  if (!host.findings().was_fed_slowly && host.may_have_patch()) {
+    model.edit(host).attempt.findings.was_fed_slowly = true;
+  }
+}
+
+// The next leader must know which sources to test, or it could never clear the host.
+void set_slow(Model& model, const Host& host, bool is_slow) {
+  const Host::Watch& watch = host.watch;
+  Attempt::Findings::SlowMoves moves;
+  if (is_slow) {
+    const auto peers = watch.slow_with | std::views::keys;
+    moves = {{peers.begin(), peers.end()}, watch.slow_rate, watch.slow_shares};
+  }
+  if (is_slow == host.findings().is_slow && moves.peers == host.findings().slow_moves.peers) return;
+  Attempt::Findings& findings = model.edit(host).attempt.findings;
+  findings.is_slow = is_slow;
+  findings.slow_moves = std::move(moves);
+}
+
+void recall_slow_moves(const Model& model, const Host& host) {
+  Host::Watch& watch = host.watch;
+  if (!host.findings().is_slow || watch.measured_for > 0s || !watch.slow_with.empty()) return;
+  const Attempt::Findings::SlowMoves& moves = host.findings().slow_moves;
+  for (const std::string& peer : moves.peers) {
+    if (model.hosts().contains(peer)) watch.slow_with[peer] = kTimeToShowSpeed;
+  }
+  watch.measured_for = kTimeToShowSpeed;
+  watch.slow_rate = moves.rate;
+  watch.slow_shares = moves.shares;
+}
+
+// Once is enough for a host that can be judged.
+void record_best_rate(Model& model, const Host& host) {
+  const Host::Watch& watch = host.watch;
+  const double recorded = host.findings().best_rate;
+  const bool is_news =
+      is_unmeasured_canary(host)
+          ? watch.measured_for >= kTimeToShowSpeed && watch.best_rate > kWorthRecording * recorded
+          : !was_never_quick(host) && recorded * kMuchSlower < host.attempt().before.rate;
+  if (is_news) model.edit(host).attempt.findings.best_rate = watch.best_rate;
 }
 
 void judge(Model& model, const Host& host) {
   // A host that has been fast may since have slowed. With only one peer, that could be the peer.
   const auto shows_it = [](const auto& entry) { return entry.second >= kTimeToShowSpeed; };
   const bool is_slow =
-      host.watch.measured_for >= kTimeToShowSpeed &&
+      host.watch.measured_for >= kTimeToShowSpeed && host.attempt().before.rate > 0 &&
       (was_never_quick(host) || std::ranges::count_if(host.watch.slow_with, shows_it) >= 2);
-  if (is_slow != host.findings().is_slow) model.edit(host).attempt.findings.is_slow = is_slow;
+  set_slow(model, host, is_slow);
 }
 
 // Keeps the best rate at which the host has moved guests, and compares a patched host's with the
@@ -55,7 +112,8 @@ void weigh_rate(Model& model, const Host& host, const std::vector<const Host*>& 
   watch.recent_rate += weight * (rate - watch.recent_rate);
   watch.best_rate = std::max(watch.best_rate, host.may_have_patch() ? watch.recent_rate : rate);
   const double before = host.attempt().before.rate;
-  if (!host.may_have_patch() || rate * kMuchSlower >= before) {
+  if (host.may_have_patch()) record_best_rate(model, host);
+  if (!host.may_have_patch() || (rate * kMuchSlower >= before && !is_unmeasured_canary(host))) {
     watch.slow_with.clear();
     watch.slow_rate = watch.slow_shares = 0;
   } else {
@@ -90,7 +148,7 @@ void forget_slow_sources(Model& model, const Host& host) {
     return explains(*find(model.hosts(), entry.first), watch.slow_rate, watch.slow_shares, host);
   };
   if (std::erase_if(watch.slow_with, was_the_cause) == 0) return;
-  watch.was_fed_slowly = true;
+  note_slow_feed(model, host);
   if (watch.slow_with.empty() && was_never_quick(host)) watch.measured_for = {};
   judge(model, host);
 }
@@ -112,7 +170,7 @@ bool is_quick_on_its_kind(const Job& job, const Host& host) {
   size_t quick = 0;
   size_t others = 0;
   for (const Host* one : job.status->hosts) {
-    if (!one->may_have_patch() || one->watch.best_rate == 0) continue;
+    if (!one->may_have_patch() || best_rate_of(*one) == 0) continue;
     if (one->attempt().before.hardware != host.attempt().before.hardware) continue;
     ++(was_never_quick(*one) || one->findings().is_slow ? others : quick);
   }
@@ -154,7 +212,7 @@ bool note_if_avoided(Model& model, const Host& host) {
     host.watch.slow_rate = std::max(host.watch.slow_rate, path.slow.source_rate);
     host.watch.slow_shares = shares;
   }
-  if (is_slow && !host.findings().is_slow) model.edit(host).attempt.findings.is_slow = true;
+  if (is_slow) set_slow(model, host, true);
   return is_slow;
 }
 
@@ -164,6 +222,7 @@ void weigh_sources(Model& model, const Job& job) {
   note_slow_sources(model, job);
   const std::set<const Host*> before = std::exchange(job.watch.sources_in_doubt, {});
   for (const Host* host : job.status->hosts) {
+    recall_slow_moves(model, *host);
     forget_slow_sources(model, *host);
     if (!host->findings().is_slow || host->phase() != Phase::DONE) continue;
     for (const auto& [name, time] : host->watch.slow_with) {
@@ -182,12 +241,58 @@ bool is_under_test(const Job& job, const Host& source) {
 }
 
 bool is_speed_hidden(const Host& host) {
-  return host.watch.was_fed_slowly && was_never_quick(host);
+  return host.findings().was_fed_slowly && was_never_quick(host);
+}
+
+uint64_t pages_for_yardstick(const Job& job, const Host& host) {
+  if (!is_unmeasured_canary(host) || !has_limit(job)) return 0;
+  const double bytes = kMuchSlower * host.findings().best_rate * to_seconds(kTimeToAverage);
+  return saturated<uint64_t>(std::ceil(bytes / kPageBytes));
+}
+
+bool is_yardstick(const Job& job, const Host& canary, const Host& source, const Host& destination) {
+  const std::string kind = hardware_of(canary);
+  return source.status->job == &job && is_untouched(job, source) &&
+         is_untouched(job, destination) &&
+         (hardware_of(source) == kind || hardware_of(destination) == kind);
+}
+
+void take_as_yardstick(Model& model, const EndedMove& move) {
+  const Job* job = move.source->status->job;
+  if (job == nullptr || move.rate == 0 || job->record->view().canary().trying().empty()) return;
+  for (const Host* host : job->status->hosts) {
+    if (pages_for_yardstick(*job, *host) == 0 ||
+        !is_yardstick(*job, *host, *move.source, *move.destination)) {
+      continue;
+    }
+    Attempt::Baseline& before = model.edit(*host).attempt.before;
+    before.rate = std::max(
+        move.rate, std::min(move.source->watch.best_rate, move.destination->watch.best_rate));
+    before.rate_is_of_peers = true;
+    host->watch.measured_for = std::max(host->watch.measured_for, kTimeToShowSpeed);
+    if (!was_never_quick(*host)) host->watch.slow_with.clear();
+    judge(model, *host);
+  }
 }
 
 bool is_due_for_test(const Model& model, const Host& source) {
   return !source.watch.tested_at ||
          model.awake() - *source.watch.tested_at > model.settings.stuck_job;
+}
+
+bool keeps_guest_from_test(const Model& model, const Migration& migration) {
+  const Host& source = *migration.source;
+  const Job* job = model.job_of(migration);
+  if (!job || !is_under_test(*job, source) || !is_due_for_test(model, source) ||
+      source.status->waiting_guests > 0 || !migration.intent->abort_reason.empty() ||
+      !is_suspect(model, *migration.destination)) {
+    return false;
+  }
+  const auto cost = [](const Migration* move) {
+    return std::tuple(move->status->committed, move->intent->abort_reason.empty(),
+                      !is_parked(*move), move->spec.vm().pages());
+  };
+  return is_parked(migration) || &migration == std::ranges::min(*source.migrations, {}, cost);
 }
 
 // A move that shares its links on purpose, or is near its cap, says nothing of them.
@@ -199,11 +304,12 @@ void measure_speed(Model& model, const Host& host, Duration elapsed) {
     const Progress& progress = *move->progress;
     const Job* owner = model.job_of(*move);
     if (!progress.destination || model.now() - progress.advanced_at > 1s) continue;
+    move->best_rate = std::max(move->best_rate, move->speedometer->sure_rate);
     const double cap = progress.destination->bandwidth_mbit() * 1e6 / 8;
     if ((owner && owner->request().fill()) || (cap > 0 && progress.bytes_per_s > cap / 2)) return;
     const Host& source = *move->source;
     if (&source != &host && explains(source, sent_by(source), shares_of(source, host), host)) {
-      host.watch.was_fed_slowly = true;
+      note_slow_feed(model, host);
       continue;
     }
     rate += progress.bytes_per_s;

@@ -14,9 +14,18 @@ void measure_speed(Model& model, const Host& host, Duration elapsed);
 void weigh_sources(Model& model, const Job& job);
 bool is_under_test(const Job& job, const Host& source);
 bool is_due_for_test(const Model& model, const Host& source);  // it has yet to send that guest
+// Whether this move is to be given up, since its source has no other guest to send.
+bool keeps_guest_from_test(const Model& model, const Migration& migration);
 
 inline bool is_slow_source(const Host& host) { return host.watch.slow_send_rate > 0; }
 // Whether only such sources have fed this patched host, so that slow firmware could not have shown.
 bool is_speed_hidden(const Host& host);
+
+// A canary whose speed before its patch is unknown is compared with a *yardstick*: a move of its
+// roll between two unpatched hosts, one of which is of its kind. This is how large a guest should
+// be, to be timed at a rate that would make the canary slow; 0 if the host needs no yardstick.
+uint64_t pages_for_yardstick(const Job& job, const Host& host);
+bool is_yardstick(const Job& job, const Host& canary, const Host& source, const Host& destination);
+void take_as_yardstick(Model& model, const EndedMove& move);  // which has completed
 
 }  // namespace ferry::fleet

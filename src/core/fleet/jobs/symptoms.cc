@@ -41,6 +41,10 @@ bool is_slow(const Model&, const Job& job, const Host& host) {
   return host.findings().is_slow && has_limit(job);
 }
 
+bool is_slower_than_peers(const Model& model, const Job& job, const Host& host) {
+  return is_slow(model, job, host) && host.attempt().before.rate_is_of_peers;
+}
+
 bool has_sick_guest(const Model&, const Job& job, const Host& host) {
   return find_sick_guest(job, host) != nullptr;
 }
@@ -56,6 +60,7 @@ constexpr Symptom kSymptoms[] = {
     {is_dead, "is dead"},
     {is_silent, "is silent", true},
     {is_off_network, "is off its main network", true},
+    {is_slower_than_peers, "is much slower than unpatched hosts of its kind"},
     {is_slow, "is much slower than before"},
     {has_sick_guest, "has a guest that is stopped or unresponsive ({guest})"},
 };

@@ -170,6 +170,19 @@ TEST(SlowSources, OneWhoseTestIsTooShortIsBlamedIfThePatchHasBeenQuickOnManyHost
   EXPECT_TRUE(rig.run_until([&] { return rig.job().held().empty(); }, 15s));
 }
 
+TEST(SlowSources, OneWhoseGuestsAreAllBeingCopiedIsStillTested) {
+  Rig rig(1, 3, 4096);
+  rig.hosts.pages_per_step = kPagesPerStep;
+  rig.hosts.precopies = true;
+  for (auto& [name, host] : rig.hosts.hosts) host.self.set_link_mbit(kLinkMbit);
+  rig.create("only", "r0h1", 512);
+  rig.create("other", "r0h2", 1024);
+  rig.hosts["r0h1"].slowdown = 20;
+  rig.submit(kRoll + std::string("soak_s: 10"));
+  ASSERT_TRUE(rig.run_until([&] { return !rig.job().held().empty(); }));
+  EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+}
+
 TEST(SlowSources, OneThatWasOnlyPresumedSlowDoesNotClearFirmwareThatSlowsFewHosts) {
   Rig rig(2, 12, 3072);
   rig.hosts.pages_per_step = kPagesPerStep;

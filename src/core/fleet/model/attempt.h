@@ -9,7 +9,9 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "core/fleet/model/holds.h"
 #include "core/fleet/model/status.h"
@@ -64,7 +66,8 @@ struct Attempt {
     std::string hardware;
     uint64_t abilities = 0;  // a digest
     uint64_t pages = 0;
-    double rate = 0;  // in bytes a second; 0 = unknown
+    double rate = 0;                // in bytes a second; 0 = unknown
+    bool rate_is_of_peers = false;  // since its own was unknown (jobs/speed.h)
   };
 
   // What it has shown since its patch (jobs/symptoms.h).
@@ -81,6 +84,15 @@ struct Attempt {
     bool guests_hung_together = false;  // it fails for that once they have woken
     std::string hung_guest;             // its id, if one hangs now
     Table<uint32_t> reboots;  // of each guest of its soak, by id: those that are accounted for
+    std::set<std::string> failed_arrivals;  // their guests or sources, since one last arrived
+    double best_rate = 0;         // once that is quick, or has nothing to be compared with
+    bool was_fed_slowly = false;  // by a source that would make any host seem slow
+    struct SlowMoves {            // those for which it `is_slow`, as in Host::Watch
+      std::vector<std::string> peers;
+      double rate = 0;
+      double shares = 0;
+    };
+    SlowMoves slow_moves;
   };
 
   // It rises as an attempt fails, and so tells a run of the patch command from those before it.

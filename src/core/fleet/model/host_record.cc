@@ -107,6 +107,15 @@ Attempt attempt_in(const Record& record) {
                                .guests_hung_together = record.guests_hung_together(),
                                .hung_guest = record.hung_guest(),
                                .reboots = {record.reboots().begin(), record.reboots().end()}}};
+  attempt.visit.repeats = record.patch_repeats();
+  attempt.before.rate_is_of_peers = record.rate_is_of_peers();
+  Attempt::Findings& findings = attempt.findings;
+  findings.failed_arrivals = {record.failed_arrivals().begin(), record.failed_arrivals().end()};
+  findings.best_rate = record.rate_since();
+  findings.was_fed_slowly = record.was_fed_slowly();
+  findings.slow_moves = {.peers = {record.slow_peers().begin(), record.slow_peers().end()},
+                         .rate = record.slow_rate(),
+                         .shares = record.slow_shares()};
   if (record.has_vouched()) attempt.visit.vouched = record.vouched();
   if (attempt.stage == Attempt::kFailed) {
     attempt.failed_in = stage_of_failure_in(record);
@@ -127,6 +136,7 @@ void write_attempt(const Attempt& attempt, Record& record) {
   record.set_phase_incarnation(attempt.visit.boot);
   record.set_awaits_room(attempt.visit.awaits_room);
   record.set_skipped(attempt.visit.is_skipped);
+  record.set_patch_repeats(attempt.visit.repeats);
   record.clear_vouched();
   if (attempt.visit.vouched) *record.mutable_vouched() = *attempt.visit.vouched;
 
@@ -134,6 +144,7 @@ void write_attempt(const Attempt& attempt, Record& record) {
   record.set_abilities_before(attempt.before.abilities);
   record.set_pages_before(attempt.before.pages);
   record.set_rate_before(attempt.before.rate);
+  record.set_rate_is_of_peers(attempt.before.rate_is_of_peers);
 
   const Attempt::Findings& findings = attempt.findings;
   record.set_had_level(findings.had_level);
@@ -147,6 +158,14 @@ void write_attempt(const Attempt& attempt, Record& record) {
   record.set_guests_hung_together(findings.guests_hung_together);
   record.set_hung_guest(findings.hung_guest);
   *record.mutable_reboots() = {findings.reboots.begin(), findings.reboots.end()};
+  *record.mutable_failed_arrivals() = {findings.failed_arrivals.begin(),
+                                       findings.failed_arrivals.end()};
+  record.set_rate_since(findings.best_rate);
+  record.set_was_fed_slowly(findings.was_fed_slowly);
+  const Attempt::Findings::SlowMoves& slow = findings.slow_moves;
+  *record.mutable_slow_peers() = {slow.peers.begin(), slow.peers.end()};
+  record.set_slow_rate(slow.rate);
+  record.set_slow_shares(slow.shares);
 }
 
 // These two are observed and not intended, but are settled like holds.

@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "core/fleet/planner/pace.h"
+#include "core/fleet/planner/packing.h"
 #include "core/fleet/planner/room.h"
 #include "core/fleet/planner/spread.h"
 
@@ -94,6 +96,34 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
     }
   }
   return trial;
+}
+
+bool plan_yardstick(Layout& layout, Index job, uint64_t pages,
+                    const std::function<bool(Index source, Index destination)>& counts) {
+  std::vector<Guest*> guests;
+  for (Guest& guest : layout.guests) {
+    if (guest.job == job && guest.destination == kNone) guests.push_back(&guest);
+  }
+  std::ranges::stable_sort(guests, {}, [&](const Guest* guest) {
+    const Layout::Host& source = layout.hosts[guest->host];
+    return std::tuple(!source.steady, source.is_slow_source, guest->keeps_failing,
+                      pages - std::min(pages, guest->pages), !guest->movable, guest->pages);
+  });
+  const Packing packing(layout);
+  for (Guest* guest : guests) {
+    for (Index index = 0; index < layout.hosts.size(); ++index) {
+      const Layout::Host& host = layout.hosts[index];
+      if (!host.open || !host.steady || host.last_resort || !packing.fits(*guest, index) ||
+          !counts(guest->host, index) ||
+          !packing.suits(*guest, index, Packing::Reach::kUnpatched) ||
+          pace_of(layout, *guest, index).is_hopeless()) {
+        continue;
+      }
+      guest->destination = index;
+      return true;
+    }
+  }
+  return false;
 }
 
 // Its own guests count, since they may come back.

@@ -28,6 +28,11 @@ struct TrialPlan {
 // hosts have on average. Those guests then go nowhere else, even if the canary refuses them.
 TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canaries);
 
+// Sends one guest of the job over a path that `counts`: the smallest that has so many pages, or
+// else the largest. Returns false if none can go, and none could by waiting.
+bool plan_yardstick(Layout& layout, Index job, uint64_t pages,
+                    const std::function<bool(Index source, Index destination)>& counts);
+
 // Whether the host, with that much memory, could get a running guest once it is patched and open.
 bool could_be_tried(const Layout& layout, Index job, Index host, uint64_t memory_pages);
 

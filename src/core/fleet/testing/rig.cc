@@ -32,12 +32,9 @@ Rig::Rig(int racks, int hosts_per_rack, uint32_t host_mib, Settings settings, ui
 void Rig::elect() {
   std::vector<records::Record> records;
   for (const auto& [key, record] : store) records.push_back(record);
-  const Leadership leadership{CellId("cell"),
-                              Term(++term_),
-                              now,
-                              to_seconds(now.time_since_epoch()),
-                              [this] { return random(); },
-                              store_id};
+  const Leadership leadership{
+      cell_id, Term(++term_), now, to_seconds(now.time_since_epoch()), [this] { return random(); },
+      store_id};
   cell = std::make_unique<Cell>(leadership, settings_, records);
   cell->set_hosts(hosts_file);
   writes_.clear();

@@ -48,6 +48,7 @@ class Rig {
   ModelHosts hosts;
   Store store;
   std::vector<ListedHost> hosts_file;  // for the next leader
+  CellId cell_id{"cell"};              // likewise
   bool store_answers = true;
   uint64_t store_id = 1;           // a restore from a backup changes it
   bool hosts_may_lie = false;      // so a term may end without another leader

@@ -1,0 +1,16 @@
+// When a job's ceiling is too low to share, its cells take turns. A cell's turn passes when it is
+// through (jobs.cc), or when it stands idle for hosts that it can't take on. If it has work left,
+// it asks for another turn.
+#pragma once
+
+#include "core/fleet/model/model.h"
+
+namespace ferry::fleet {
+
+// Whether this leader has lately heard how the job's other parts stand.
+bool has_news(const Model& model, const Job& job);
+bool has_had_its_turn(const api::Job& part);
+
+void take_turns(Model& model, const Job& job);
+
+}  // namespace ferry::fleet
