@@ -391,7 +391,7 @@ Independent checks, by models, read the changes up to `8eab621`. They found thes
 - The simulator's patch command always says that no reboot is pending, so no seed reaches a silent run or its repeat.
 - `late_level_file_fails_a_sound_host` lost its silent command, which was its trigger.
 - soak_test.cc allows cordoned hosts 9 soaks and not 5, since they now soak one after another. Its count of patched hosts is stricter.
-- The lab's Linux guests have fixed UUIDs, so the chaos runs no longer make a namesake. `deleted_namesake_blocks_an_evacuation` shows what that hides.
+- The lab's Linux guests had fixed UUIDs for a while, so the chaos runs made no namesake. They are random again, since [the planner knows of those](bugs/libvirt-dry-run-misses-a-namesake.md).
 - The guest of tests/stock has `svm` off, so it never meets the fallback to post-copy.
 
 These were accepted:

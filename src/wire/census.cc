@@ -47,6 +47,17 @@ uint64_t pages_beyond(const Census& census, const VmSpec& guest) {
   return guest.pages() - std::min(guest.pages(), pages_of(census, guest));
 }
 
+std::string_view uuid_in(const Census& census, std::string_view name) {
+  for (const Census::Identity& domain : census.identities()) {
+    if (domain.name() == name) return domain.uuid();
+  }
+  return {};
+}
+
+std::string keeps_a_namesake(std::string_view name) {
+  return fmt::format("has another domain called {}: see `virsh undefine`", name);
+}
+
 Result<> take_outline(const Census& census, VmSpec& guest) {
   constexpr uint64_t kMostPaddingPages = kMostRegions * 2 * kMiB / kPageBytes;
   for (const Census::Domain& domain : census.domains()) {

@@ -10,6 +10,7 @@
 namespace ferry::wire {
 
 constexpr int kMostDomains = 256;  // in one census; with more, it has a doubt
+constexpr int kMostIdentities = 1024;
 
 // Why an enrolled guest can't move. The processes of 0.3 say the same, so leaders look for it.
 constexpr const char* kOutsideFerry =
@@ -37,6 +38,11 @@ uint64_t pages_of(const Census& census);
 uint64_t pages_of(const Census& census, const VmSpec& guest);
 // What that guest adds to them. A census lists a domain for a moment after it has been enrolled.
 uint64_t pages_beyond(const Census& census, const VmSpec& guest);
+
+// Of the domain of that name, or empty if none is listed.
+std::string_view uuid_in(const Census& census, std::string_view name);
+// It follows the name of a host.
+std::string keeps_a_namesake(std::string_view name);
 
 // Gives that guest the domain's memory and vCPUs.
 Result<> take_outline(const Census& census, VmSpec& guest);

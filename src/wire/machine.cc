@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <sstream>
 
 #include "base/ids.h"
@@ -111,6 +112,18 @@ Result<pugi::xml_document> parse_domain(const std::string& xml) {
   }
   if (!document.child("domain")) return fail("the domain's XML is malformed: it has no <domain>");
   return document;
+}
+
+std::string uuid_of(const std::string& xml) {
+  pugi::xml_document document;
+  document.load_string(xml.c_str());
+  std::string uuid;
+  for (const unsigned char each : std::string_view(document.child("domain").child_value("uuid"))) {
+    if (std::isxdigit(each) == 0) continue;
+    if (std::ranges::count(std::array{8, 13, 18, 23}, std::ssize(uuid)) > 0) uuid += '-';
+    uuid += static_cast<char>(std::tolower(each));
+  }
+  return uuid;
 }
 
 Result<VmSpec> outline_domain(const std::string& xml) {

@@ -36,6 +36,9 @@ pugi::xml_parse_result load_xml(pugi::xml_document& document, const std::string&
 // Fails, with the line and the cause, unless the text is XML that has a <domain>.
 Result<pugi::xml_document> parse_domain(const std::string& xml);
 
+// In the form that libvirt writes. Empty if it has none.
+std::string uuid_of(const std::string& xml);
+
 // The memory, vCPUs and needs of a domain that is to be created or enrolled, from its XML.
 Result<VmSpec> outline_domain(const std::string& xml);
 

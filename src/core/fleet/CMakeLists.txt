@@ -12,7 +12,7 @@ ferry_library(ferry_planner
 # Lowest layer first.
 ferry_library(ferry_fleet
   model/compatibility.cc model/decisions.cc model/rules.cc model/budget_claims.cc model/model.cc
-  model/grants.cc model/experience.cc model/host_record.cc model/node_room.cc
+  model/grants.cc model/experience.cc model/host_record.cc model/namesakes.cc model/node_room.cc
   observe/door.cc observe/observer.cc observe/observer_claims.cc observe/observer_moves.cc
   status/forwarders.cc status/routes.cc status/judge_guests.cc status/judge_hosts.cc status/reconciler.cc
   status/job_report.cc status/job_views.cc status/views.cc status/cell_status.cc status/ended_jobs.cc

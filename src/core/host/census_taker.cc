@@ -65,6 +65,7 @@ void CensusTaker::on_answer(const wire::Census& all) {
   ask_at_ = machine_.now() + kCensusInterval;
 
   wire::Census unknown;
+  *unknown.mutable_identities() = all.identities();
   question.guests.merge(names_of_real_vms(guests_));
   for (const wire::Census::Domain& domain : all.domains()) {
     if (question.guests.contains(domain.name())) continue;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/ids.h"
 #include "programs/qemu/domain_xml.h"
 #include "programs/qemu/libvirt.h"
 #include "wire/census.h"
@@ -27,27 +28,29 @@ std::string outline_of(const std::string& xml) {
   return outline->SerializeAsString();
 }
 
-Result<std::vector<libvirt::Handle>> active_domains(const libvirt::Connection& connection) {
-  virDomain** listed = nullptr;
-  const int count =
-      ::virConnectListAllDomains(connection.get(), &listed, VIR_CONNECT_LIST_DOMAINS_ACTIVE);
-  if (const Result<> checked = libvirt::check(count); !checked) return fail(checked.error());
-  std::vector<libvirt::Handle> domains;
-  domains.reserve(count);
-  for (virDomain* domain : std::span(listed, count)) domains.emplace_back(domain);
-  std::free(static_cast<void*>(listed));
-  return domains;
+Result<> add_identities(const libvirt::Connection& connection, wire::Census& census) {
+  const Result<std::vector<libvirt::Handle>> domains = libvirt::list(connection.get());
+  if (!domains) return fail(domains.error());
+  size_t bytes = census.ByteSizeLong() + kFieldBytes;
+  for (const libvirt::Handle& domain : *domains) {
+    wire::Census::Identity identity;
+    identity.set_name(::virDomainGetName(domain.get()));
+    std::array<char, VIR_UUID_STRING_BUFLEN> uuid{};
+    if (::virDomainGetUUIDString(domain.get(), uuid.data()) != 0) return libvirt::check(-1);
+    identity.set_uuid(uuid.data());
+    if (!is_valid_name(identity.name())) continue;  // no guest can have it
+    bytes += identity.ByteSizeLong() + kFieldBytes;
+    if (bytes > wire::kMaxPacketBytes || census.identities_size() == wire::kMostIdentities) break;
+    *census.add_identities() = std::move(identity);
+  }
+  return {};
 }
 
 Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connection& connection) {
   // A pin outlasts the QEMU of a VM that has left, so this look comes first.
   const std::vector<std::string> leaving = host.pinned_domains();
-  Result<std::vector<libvirt::Handle>> domains = active_domains(connection);
+  const auto domains = libvirt::list(connection.get(), VIR_CONNECT_LIST_DOMAINS_ACTIVE);
   if (!domains) return fail(domains.error());
-  const auto name_of = [](const libvirt::Handle& domain) {
-    return std::string_view(::virDomainGetName(domain.get()));
-  };
-  std::ranges::sort(*domains, {}, name_of);
 
   wire::Census census;
   std::vector<std::string> outlines;
@@ -62,7 +65,7 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
     const pugi::xml_document xml = parse_xml(*text);
     if (!xml.select_node("domain/@id")) continue;  // likewise, and this is its definition
     wire::Census::Domain& entry = *census.add_domains();
-    entry.set_name(wire::name_in_census(name_of(domain)));
+    entry.set_name(wire::name_in_census(::virDomainGetName(domain.get())));
     entry.set_pages(xml.child("domain").child("memory").text().as_ullong() / (kPageBytes / kKiB));
     entry.set_under_ferry(select_one(xml, "domain/devices/emulator").ends_with("/ferry-emulator") ||
                           std::ranges::count(leaving, entry.name()) > 0);
@@ -73,6 +76,7 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
     if (bytes + kFieldBytes > wire::kMaxPacketBytes) break;
     census.mutable_domains(static_cast<int>(i))->set_outline(outlines[i]);
   }
+  if (const Result<> added = add_identities(connection, census); !added) return fail(added.error());
   return census;
 }
 

@@ -31,12 +31,9 @@ bool is_taking_snapshot(const libvirt::Handle& domain) {
 Result<> check_variables_are_its_own(virConnect* connection, const Description& description) {
   const std::vector<std::string> files = uefi_variables_of(description.text());
   if (files.empty()) return {};
-  virDomain** listed = nullptr;
-  const int count = ::virConnectListAllDomains(connection, &listed, 0);
-  if (count < 0) return libvirt::check(count);
-  const std::vector<libvirt::Handle> domains(listed, listed + count);
-  std::free(static_cast<void*>(listed));
-  for (const libvirt::Handle& domain : domains) {
+  const Result<std::vector<libvirt::Handle>> domains = libvirt::list(connection);
+  if (!domains) return fail(domains.error());
+  for (const libvirt::Handle& domain : *domains) {
     const std::string name = ::virDomainGetName(domain.get());
     for (const auto& xml : {libvirt::live_xml(domain), libvirt::defined_xml(domain)}) {
       if (!xml) {

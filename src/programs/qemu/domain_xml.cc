@@ -203,16 +203,6 @@ std::string with_changed_disks(const std::string& definition, const std::string&
   return has_changed ? to_text(document) : definition;
 }
 
-std::string uuid_of(const std::string& xml) {
-  std::string uuid;
-  for (const unsigned char each : select_one(parse_xml(xml), "domain/uuid")) {
-    if (std::isxdigit(each) == 0) continue;
-    if (std::ranges::count(std::array{8, 13, 18, 23}, std::ssize(uuid)) > 0) uuid += '-';
-    uuid += static_cast<char>(std::tolower(each));
-  }
-  return uuid;
-}
-
 std::vector<std::string> uefi_variables_of(const std::string& xml) {
   const pugi::xml_document document = parse_xml(xml);
   std::vector<std::string> files;

@@ -10,7 +10,6 @@ import subprocess
 import sys
 import threading
 import time
-import uuid
 
 from tests.lab import system
 from tests.lab.errors import LabError
@@ -65,9 +64,7 @@ class Tenants:
 
     def domain_of(self, guest):
         shape = guest.group.memory_mib, guest.group.vcpus
-        # A lost guest leaves its definition, which gives way only to a domain with the same UUID.
-        identity = f"<uuid>{uuid.uuid5(uuid.NAMESPACE_DNS, guest.name)}</uuid>"
-        return image.domain(self._image, guest.name, *shape, self.address_of(guest), more=identity)
+        return image.domain(self._image, guest.name, *shape, self.address_of(guest))
 
     def serve(self, guest, given_up=lambda: False):
         """Returns once the guest has booted, a third of it is filled, and its client is at work."""

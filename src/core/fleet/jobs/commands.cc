@@ -203,13 +203,18 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
   return "";
 }
 
-const Host* roomiest_host(Model& model, const wire::VmSpec& spec) {
+// A host that keeps a namesake comes last. It may yet take the VM, as its census may be a little
+// old.
+const Host* roomiest_host(Model& model, const wire::VmSpec& spec, const std::string& workload) {
+  const std::string uuid = spec.has_machine() ? wire::uuid_of(workload) : "";
   const Host* best = nullptr;
-  std::pair<bool, uint64_t> most;
+  std::tuple<bool, bool, uint64_t> most;
   for (const auto& [id, host] : model.hosts()) {
     const uint64_t memory = host.status->recorded.memory_pages;
-    const std::pair room(!is_last_resort(model, host),
-                         memory - std::min(memory, host.status->used_pages));
+    const std::string_view there = wire::uuid_in(host.report->census(), spec.name());
+    const std::tuple room(!spec.has_machine() || there.empty() || there == uuid,
+                          !is_last_resort(model, host),
+                          memory - std::min(memory, host.status->used_pages));
     if (room <= most || !objection(model, host, spec).empty()) continue;
     best = &host;
     most = room;
@@ -324,8 +329,8 @@ Reply create(Model& model, const api::VmRequest& request) {
                   "a host may still have {}, and has yet to say that it has not", request.id());
   }
 
-  const Host* host =
-      request.host().empty() ? roomiest_host(model, spec) : find(model.hosts(), request.host());
+  const Host* host = request.host().empty() ? roomiest_host(model, spec, request.workload())
+                                            : find(model.hosts(), request.host());
   if (host == nullptr) {
     return request.host().empty()
                ? refuse(Error::impossible, "no host in service can take {}{}", request.id(),

@@ -20,6 +20,7 @@
 #include "core/fleet/jobs/unmovable.h"
 #include "core/fleet/model/grants.h"
 #include "core/fleet/model/hosts_down.h"
+#include "core/fleet/model/namesakes.h"
 #include "core/fleet/model/node_room.h"
 #include "core/fleet/observe/observer.h"
 #include "core/fleet/planner/links.h"
@@ -172,6 +173,10 @@ class Survey {
       if (!why.empty()) return why;
     }
     std::string why = kinds_.explain(vm.plan.objections);
+    if (const auto kept = namesakes_.find(&vm); kept != namesakes_.end()) {
+      why += fmt::format("{}{} {}", why.empty() ? "" : "; ", hosts[kept->second.front()]->name(),
+                         wire::keeps_a_namesake(vm.name()));
+    }
     if (why.empty() && !selector.empty()) why = "it may go only to hosts that match " + selector;
     if (!entry.seats.empty()) {
       why += (why.empty() ? "it needs " : "; it needs ") + wire::describe(entry.seats);
@@ -302,7 +307,7 @@ class Survey {
     layout.hosts.back().has_sent = host.watch.has_sent;
     rules_.add_host(*host.report);
     layout.hosts.back().kind =
-        kinds_.add(*host.report, *host.hypervisor_digest, layout.hosts.back().open);
+        kinds_.add(*host.report, note_namesakes(host), layout.hosts.back().open);
     // A host that keeps a lost guest's image never goes down, so it must not count against the
     // job's ceiling on hosts.
     const auto kept = [](const auto& guest) { return is_kept(guest.state()); };
@@ -310,6 +315,16 @@ class Survey {
         host.report->guests_size() > 0 && std::ranges::all_of(host.report->guests(), kept)) {
       layout.hosts.back().stage = HostStage::kSettled;
     }
+  }
+
+  // Gives the digest of the host's kind. Hosts of one kind refuse the same VMs for their names.
+  uint64_t note_namesakes(const Host& host) {
+    uint64_t digest = *host.hypervisor_digest;
+    for (const Vm* vm : refused_for_their_names(model_, host)) {
+      namesakes_[vm].push_back(host.index_in_plan);
+      digest += std::hash<std::string>{}(vm->spec->vm());
+    }
+    return digest;
   }
 
   void add_guest(const Vm& vm, Index host, Index job) {
@@ -338,6 +353,12 @@ class Survey {
       if (vm.plan.machine != machine) vm.plan.objections.clear();
       vm.plan.machine = machine;
       guest.unfit_kinds = kinds_.unfit_for(rewired, vm.plan.objections);
+      if (const auto kept = namesakes_.find(&vm); kept != namesakes_.end()) {
+        for (const Index other : kept->second) {
+          const Index kind = layout.hosts[other].kind;
+          if (!contains(guest.unfit_kinds, kind)) guest.unfit_kinds.push_back(kind);
+        }
+      }
     }
     const api::JobRequest& request = jobs[job]->request();
     const Treatment& treatment = *vm.treatment;
@@ -418,6 +439,7 @@ class Survey {
   std::set<const Vm*> migrants_;
   std::vector<const Vm*> by_name_;
   HostKinds kinds_;
+  std::map<const Vm*, std::vector<Index>> namesakes_;  // the hosts that keep one
   bool has_pools_ = false;
   RuleLayout rules_{layout};
 };

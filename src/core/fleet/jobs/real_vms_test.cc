@@ -71,6 +71,34 @@ TEST_F(RealVms, AJobSaysWhyHostsCannotRunOneAndCarriesOnWhenOneCan) {
   EXPECT_EQ(rig.vm("web").host(), "r0h3");
 }
 
+TEST_F(RealVms, OneIsCreatedAwayFromANamesake) {
+  offer("r0h1");
+  wire::Census::Identity& old = *rig.hosts["r0h0"].self.mutable_census()->add_identities();
+  old.set_name("web");
+  old.set_uuid("0d");
+  rig.run(2s);
+  EXPECT_EQ(create(kMachine).vm().host(), "r0h1");
+}
+
+TEST_F(RealVms, AHostThatKeepsANamesakeIsNotChosenUntilThatIsGone) {
+  const auto list = [&](const std::string& host, const std::string& uuid) {
+    wire::Census& census = *rig.hosts[host].self.mutable_census();
+    census.clear_identities();
+    census.add_identities()->set_name("web");
+    census.mutable_identities(0)->set_uuid(uuid);
+    rig.run(2s);
+  };
+  offer("r0h1");
+  list("r0h1", "0d");
+  rig.create("web", "r0h0", 1024, kMachine);
+  list("r0h0", "0e");
+  rig.submit(R"(kind: evacuate hosts: "r0h0")");
+  rig.run(1s);
+  EXPECT_THAT(rig.job().waiting(0).reason(), HasSubstr("r0h1 has another domain called web"));
+  list("r0h1", "0e");  // an old definition of the VM itself gives way
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
 TEST_F(RealVms, OneThatIsRewiredGoesWhereItsNewBridgeIs) {
   offer("r0h1").set_offers(0, "the bridge 'br1'");
   rig.create("web", "r0h0", 1024, kMachine);

@@ -90,7 +90,8 @@ Result<> admit_report(wire::Report& report) {
   if (report.guests_size() > kMostImages || int64_t{report.guests_size()} * moves > kMostPairs ||
       std::max(moves, report.hypervisor().offers_size()) > kLongestList ||
       report.nodes_size() > wire::kMostHostNodes ||
-      report.census().domains_size() > wire::kMostDomains) {
+      report.census().domains_size() > wire::kMostDomains ||
+      report.census().identities_size() > wire::kMostIdentities) {
     return fail("it lists more than a host can have");
   }
   for (int index = 0; index < report.census().domains_size(); ++index) {
