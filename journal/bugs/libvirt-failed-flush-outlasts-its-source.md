@@ -1,12 +1,18 @@
-# libvirt-failed-flush-outlasts-its-source: a move never ends once its destination has failed to flush a TPM or UEFI variables
+# libvirt-failed-flush-outlasts-its-source: a move never ended once its destination had failed to flush a TPM or UEFI variables
 
-**Open.** The VM runs on, and its source keeps its own files.
+**Fixed.**
 
 **Found by.** An independent check of real VMs under faults, by a model.
 
-**How it shows.** The move and its job go on even after the source has rebooted, and the VM can't move again.
+**How it showed.** The move and its job went on even after the source had rebooted, and the VM could not move again.
 
-**Cause.** A destination finishes only once the flush has worked, or the source itself has said that it is gone. It must not simply finish on a controller's word: if that is wrong, the source gets the proof, and erases the only good copy of the TPM's state.
-It needs an ending that tells the source to keep that copy. That was not built.
+**Cause.** A destination finished only once the flush had worked, or the source itself had said that it was gone. Another boot of the source never says that to a destination that has not finished.
 
-**Test.** `failed_flush_outlasts_its_source` is expected to fail.
+**Fix.** A destination that has every page, and whose VM has owed its flush for 5 s, ends the move when a controller calls the source dead. It destroys the completion proof first. So if the controller is wrong, the source still keeps its image and its TPM's state.
+Once the move has ended, the failure no longer keeps the VM from moving, which is the one way to get its state onto a disk.
+
+**What we did not do.** The move could end at once, and tell a live source to keep its files. But a keeper of 0.4 would erase them all the same, and a completed move would no longer mean that the state is on the destination's disk.
+
+**Test.** `failed_flush_outlasts_its_source` and `TheEnd.AGuestThatOwesAFlushOutlastsItsSourceAndGivesNoProof`.
+
+**Cost.** A source that was wrongly called dead at such a time keeps its image until it reboots.

@@ -35,6 +35,8 @@ def check():
     if not within(25, has_ended):
         state = fleet.moves()[0]["state"]
         return f"25 s after its source rebooted, the move is {state}, and its job still runs"
+    if not within(25, lambda: "unmovable" not in fleet.vm("web")):
+        return f"the VM can't leave the host whose disk failed: {fleet.vm('web')['unmovable']}"
 
 
 run(check)

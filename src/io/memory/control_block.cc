@@ -122,6 +122,15 @@ ControlBlock::Arrival ControlBlock::judge_arrival(int fd) {
   return move.phase == kAborted ? Arrival::kWentBack : Arrival::kUndecided;
 }
 
+bool ControlBlock::is_arriving(int fd) {
+  using enum migration::DestinationPhase;
+  Header copy{};
+  if (::pread(fd, &copy, sizeof copy, 0) != sizeof copy || !is_known_format(copy.format)) {
+    return true;
+  }
+  return copy.inbound.phase != kNone && copy.inbound.phase != kCompleted;
+}
+
 std::string ControlBlock::latest_move(int fd) {
   Header copy{};
   if (::pread(fd, &copy, sizeof copy, 0) != sizeof copy) return "";

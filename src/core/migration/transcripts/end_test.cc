@@ -109,6 +109,21 @@ TEST_F(TheEnd, AFrameThatWasOnItsWayDoesNotCancelAVerdictOnTheSource) {
   EXPECT_TRUE(pair.destination_record.orphaned);
 }
 
+TEST_F(TheEnd, AGuestThatOwesAFlushOutlastsItsSourceAndGivesNoProof) {
+  skip_to_the_middle();
+  pair.destination_record.seen_running = false;
+  pair.destination->on_guest_answer({GuestRequest::kStart, GuestAnswer::Kind::kOverdue});
+  pair.run();
+  EXPECT_FALSE(pair.destination_outcome);
+  lose_the_channel();
+  pair.source.reset();
+  pair.dials_connect = false;
+  pair.destination->on_verdict(verdict(Verdict::SOURCE_DEAD));
+  pair.run();
+  EXPECT_EQ(pair.destination_outcome.value().result(), wire::Outcome::COMPLETED);
+  EXPECT_EQ(pair.destination_record.proofs(), "");
+}
+
 TEST_F(TheEnd, AWelcomeThatWasOnItsWayDoesNotReopenAnOrphan) {
   skip_to_the_middle();
   pair.restart(DESTINATION);
