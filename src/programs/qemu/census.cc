@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "programs/qemu/domain_xml.h"
 #include "programs/qemu/libvirt.h"
+#include "programs/qemu/own_ram.h"
 #include "wire/census.h"
 #include "wire/machine.h"
 #include "wire/packet.h"
@@ -67,8 +68,10 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
     wire::Census::Domain& entry = *census.add_domains();
     entry.set_name(wire::name_in_census(::virDomainGetName(domain.get())));
     entry.set_pages(xml.child("domain").child("memory").text().as_ullong() / (kPageBytes / kKiB));
-    entry.set_under_ferry(select_one(xml, "domain/devices/emulator").ends_with("/ferry-emulator") ||
-                          std::ranges::count(leaving, entry.name()) > 0);
+    entry.set_under_ferry(
+        (select_one(xml, "domain/devices/emulator").ends_with("/ferry-emulator") &&
+         !own_ram::is_allowed(entry.name())) ||
+        std::ranges::count(leaving, entry.name()) > 0);
     outlines.push_back(entry.under_ferry() ? "" : outline_of(*text));
   }
   for (size_t i = 0, bytes = census.ByteSizeLong(); i < outlines.size(); ++i) {

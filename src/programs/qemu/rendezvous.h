@@ -15,6 +15,10 @@ inline sockaddr_un rendezvous_for(const std::string& domain) {
   return address;
 }
 
+// After a domain's name, for the keeper of own_ram.h. It answers this word only to agree.
+constexpr const char* kOwnRamSuffix = "+own-ram";
+constexpr char kAsksForOwnRam = 'r';
+
 inline ucred peer_of(int socket) {
   ucred peer{.uid = ~0U};
   socklen_t size = sizeof peer;

@@ -104,4 +104,25 @@ Result<> Vm::give_disks_up() {
   return given;
 }
 
+// A VM that is halted may never run again, and its frozen QEMU can then only be killed. So what
+// QEMU has cached goes to the disks first, unless QEMU itself waits for a page.
+void Vm::await_last_flush() {
+  constexpr Duration kPatience = 1s;
+  if (state_ != State::kRunning || qemu_.is_frozen()) return;
+  wants_flush_ = true;
+  for (const Time asked = now();
+       wants_flush_ && now() < std::min(asked, unanswered_since_.load()) + kPatience;) {
+    std::this_thread::sleep_for(200us);
+  }
+  wants_flush_ = false;
+}
+
+// One disk's failure must not keep the others from being flushed.
+void Vm::flush_if_wanted() {
+  if (!wants_flush_) return;
+  const auto nodes = drives::writable_nodes(qmp_).value_or(std::vector<std::string>());
+  for (const std::string& node : nodes) std::ignore = drives::flush(qmp_, {node});
+  wants_flush_ = false;
+}
+
 }  // namespace ferry::qemu

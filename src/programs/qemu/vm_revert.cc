@@ -1,6 +1,7 @@
 // A Vm that libvirt reverts to a snapshot. libvirt ends its QEMU for that, and starts another.
 #include "io/memory/control_block.h"
 #include "programs/guest/server.h"
+#include "programs/qemu/own_ram.h"
 #include "programs/qemu/vm.h"
 
 namespace ferry::qemu {
@@ -12,10 +13,14 @@ bool Vm::follow_revert(Ending& ending) {
   if (successor == Successor::kNone) return false;
   ending.libvirts_reason = VIR_DOMAIN_SHUTOFF_FROM_SNAPSHOT;
   // The agent would go on to put the old VM's missing pages into the new one's memory.
-  if (successor == Successor::kOutsideFerry || was_awaiting_pages_ || halted_) return false;
+  if (was_awaiting_pages_ || halted_) return false;
+  Keeper keeper;  // without one, only a snapshot that fits the image can run
+  std::ignore = own_ram::allow(keeper, domain_.host(), identity_.vm.value);
+  if (successor == Successor::kOutsideFerry) return false;
   while (dock_.has_caller()) {
     const Result<bool> equipped = dock_.equip(qemu_, Dock::Start::kByOthers);
     if (equipped && !*equipped) continue;
+    keeper.dismiss();
     if (equipped && take_new_qemu()) return true;
     qemu_.end();
   }

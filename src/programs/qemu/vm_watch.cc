@@ -99,6 +99,7 @@ Result<Duration> Vm::tend() {
     return kIntervalBeforeCommit;
   }
   if (state_ != State::kRunning) return kIdleInterval;
+  flush_if_wanted();
   if (now() >= ping_at_) ping();
   begin_flush();  // for a copy that has run unasked
 
@@ -130,7 +131,7 @@ Result<Duration> Vm::conclude() {
     domain_.leave_defined();
     domain_.flush().await(kTimeToFlush);
   }
-  if (has_panicked_) return fail("the VM panicked, and was then ended");
+  if (has_panicked_ && !known.libvirts_reason) return fail("the VM panicked, and was then ended");
   // libvirt ends the QEMU of a VM that has powered off, and of one that it destroys or saves. One
   // that is frozen is killed in the end, and sends no event.
   if (!ending_ && (is_at_home || is_handed_over(state_))) {

@@ -2,6 +2,7 @@
 
 #include "programs/qemu/enrolled/disk_owners.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
+#include "programs/qemu/own_ram.h"
 
 namespace ferry::qemu::enrolled {
 namespace {
@@ -12,7 +13,7 @@ Result<> check_policy(Domain& domain) {
   if (::virDomainIsActive(found->get()) != 1) return fail("the domain is not running");
   const Result<std::string> live = libvirt::live_xml(*found);
   if (!live) return fail(live.error());
-  if (is_under_ferry(*live)) return fail("the domain is another guest's");
+  if (!own_ram::is_used_by(*live)) return fail("the domain is another guest's");
   // A libvirtd that starts in a handover finds no definition, and goes by the live domain.
   if (has_erasable_tpm(*live)) {
     return fail(

@@ -125,7 +125,9 @@ Result<std::string> Life::judge_end(const std::function<Result<libvirt::Handle>(
        !libvirts_ending_ && now() < give_up_at; std::this_thread::sleep_for(10ms)) {
     std::ignore = monitor_.read_events();
   }
-  if (state_ == "guest-panicked") return fail("the VM panicked, and was then ended");
+  if (state_ == "guest-panicked" && libvirts_ending_ != VIR_DOMAIN_EVENT_STOPPED_FROM_SNAPSHOT) {
+    return fail("the VM panicked, and was then ended");
+  }
   Ending ending{
       .cause = shutdown_cause_, .last_words = "QEMU ended", .may_have_missed_events = true};
   for (const auto& [event, reason] :
