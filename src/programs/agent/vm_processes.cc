@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "base/files.h"
 #include "base/units.h"
@@ -57,14 +58,38 @@ std::string domain_in(const std::string& arguments) {
   return wire::name_in_census(name);
 }
 
-uint64_t count_taken_pages(const fs::path& process) {
+// Gives that many KiB as pages.
+uint64_t sum_in_status(const fs::path& process, std::initializer_list<std::string_view> keys) {
   const Result<std::string> status = read_file(process / "status");
   uint64_t kib = 0;
-  for (const std::string_view key : {"\nRssAnon:", "\nRssShmem:", "\nHugetlbPages:"}) {
+  for (const std::string_view key : keys) {
     const size_t at = status ? status->find(key) : std::string::npos;
     if (at != std::string::npos) kib += std::strtoull(&(*status)[at + key.size()], nullptr, 10);
   }
   return kib * kKiB / kPageBytes;
+}
+
+// QEMU takes `-m 512`, `-m 1.5G` or `-m size=4194304k,slots=2`. For any other VM, all the private
+// memory that its process has mapped stands for its RAM.
+uint64_t count_pages(const fs::path& process, const std::string& arguments) {
+  constexpr std::string_view kKey = "size=";
+  constexpr std::string_view kUnits = "BKMGT";
+  constexpr double kMostBytes = 0x1p46;
+  const std::string value = value_of(arguments, "-m");
+  const size_t key = value.find(kKey);
+  char* unit = nullptr;
+  const double number =
+      std::strtod(&value[key == std::string::npos ? 0 : key + kKey.size()], &unit);
+  const size_t power =
+      kUnits.find(static_cast<char>(std::toupper(static_cast<unsigned char>(*unit))));
+  const double bytes =
+      std::ldexp(number, 10 * (power == std::string::npos ? 2 : static_cast<int>(power)));
+  if (bytes > 0 && bytes < kMostBytes) return static_cast<uint64_t>(bytes) / kPageBytes;
+  return sum_in_status(process, {"\nVmData:"});
+}
+
+uint64_t count_taken_pages(const fs::path& process) {
+  return sum_in_status(process, {"\nRssAnon:", "\nRssShmem:", "\nHugetlbPages:"});
 }
 
 // Each VM holds the module, even if its program is unknown to us or hidden from us.
@@ -94,7 +119,10 @@ VmProcesses VmProcesses::find(const fs::path& root, bool only_own_network) {
     const std::string program = fs::path(arguments->substr(0, arguments->find('\0'))).filename();
     // libvirt starts a QEMU without a machine to ask what it can do.
     if (!is_hypervisor(program) || value_of(*arguments, "-machine").starts_with("none")) continue;
-    all.found_.push_back({process, program, domain_in(*arguments), count_taken_pages(process)});
+    const bool has_image = arguments->find("chardev=ferry,") != std::string::npos;
+    all.found_.push_back({process, program, domain_in(*arguments),
+                          has_image ? 0 : count_pages(process, *arguments),
+                          count_taken_pages(process)});
   }
   if (error) all.doubt_ = "can't list the host's processes: " + error.message();
   if (all.found_.empty() && !only_own_network && is_kvm_in_use(root)) {
@@ -110,6 +138,11 @@ uint64_t VmProcesses::count_untouched_pages(const wire::Census& census) const {
     if (domain.under_ferry() || process == found_.end()) continue;
     pages += domain.pages() - std::min(domain.pages(), process->taken_pages);
   }
+  for (const Found& process : found_) {
+    if (std::ranges::count(census.domains(), process.domain, &wire::Census::Domain::name) > 0)
+      continue;
+    pages += process.pages - std::min(process.pages, process.taken_pages);
+  }
   return pages;
 }
 
@@ -117,13 +150,15 @@ void VmProcesses::add_to(wire::Census& census, std::set<std::string> guests) con
   if (!census.doubt().empty()) return;  // any of them may be libvirt's
   census.set_doubt(wire::plain_text(doubt_));
   for (const wire::Census::Domain& domain : census.domains()) guests.insert(domain.name());
-  for (const auto& [folder, program, domain, taken_pages] : found_) {
+  for (const auto& [folder, program, domain, pages, taken_pages] : found_) {
     if (guests.contains(domain) || !has_several_threads(folder)) continue;
     if (census.domains_size() == wire::kMostDomains) {
       return census.set_doubt("the host has more VMs than can be listed");
     }
+    wire::Census::Domain& entry = *census.add_domains();
+    entry.set_pages(pages);
     // No guest can have such a name.
-    census.add_domains()->set_name(
+    entry.set_name(
         wire::name_in_census(fmt::format("{}[{}]", program, folder.filename().string())));
   }
 }

@@ -18,7 +18,7 @@ class VmProcesses {
   // Adds those that still run, and belong neither to one of these guests nor to a domain of the
   // census. libvirt must have been asked after find(), so that it has listed each that is its own.
   void add_to(wire::Census& census, std::set<std::string> guests) const;
-  // How much of their RAM those domains have yet to take that were not started under Ferry.
+  // How much of their RAM those VMs have yet to take that were not started under Ferry.
   uint64_t count_untouched_pages(const wire::Census& census) const;
 
  private:
@@ -26,6 +26,7 @@ class VmProcesses {
     std::filesystem::path folder;
     std::string program;
     std::string domain;  // if some libvirt has started it
+    uint64_t pages = 0;  // of RAM, unless that is an image of Ferry's
     uint64_t taken_pages = 0;
   };
 

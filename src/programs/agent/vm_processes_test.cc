@@ -66,6 +66,24 @@ TEST_F(VmProcessesTest, OnlyTheUntouchedRamOfDomainsOutsideFerryIsCounted) {
   EXPECT_EQ(VmProcesses::find(root, false).count_untouched_pages(census), 970);
 }
 
+TEST_F(VmProcessesTest, SoIsThatOfAVmWhichNoLibvirtLists) {
+  for (const auto& [words, mib] : {std::pair("qemu -m 512", 512),
+                                   {"qemu -m 1.5G", 1536},
+                                   {"qemu -m slots=2,size=8192k", 8},
+                                   {"qemu -m -1e99", 64},
+                                   {"firecracker", 64},
+                                   {"qemu -m 512 -mon chardev=ferry,mode=control", 0}}) {
+    start("10", words);
+    ASSERT_TRUE(write_file(root / "proc/10/status", "\nVmData:\t65536 kB\nRssAnon:\t1024 kB\n",
+                           Readers::kOwner));
+    const VmProcesses found = VmProcesses::find(root, false);
+    census.Clear();
+    EXPECT_EQ(found.count_untouched_pages(census), std::max(mib - 1, 0) * 256) << words;
+    found.add_to(census, {});
+    EXPECT_EQ(wire::pages_of(census), mib * 256) << words;
+  }
+}
+
 TEST_F(VmProcessesTest, OneThatEndedBeforeLibvirtAnsweredIsNot) {
   start("10", "qemu-system-x86_64 -name guest=web");
   const VmProcesses found = VmProcesses::find(root, false);
