@@ -50,7 +50,8 @@ int become(void* pointer) {
           ::syscall(SYS_dup3, STDOUT_FILENO, STDERR_FILENO, 0) >= 0;
 
   if (command.confinement >= 0) {
-    ready = ready && ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+    ready = ready && ::syscall(SYS_prctl, PR_CAP_AMBIENT, PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0) == 0 &&
+            ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
             ::syscall(SYS_landlock_restrict_self, command.confinement, 0) == 0;
   }
 

@@ -32,7 +32,11 @@ void Life::on_event(const Json& event) {
   } else if (name == kMissedRebootEvent) {
     may_reboot_until_ = now() - number_at(event, "/data/ago_ms") * 1ms + kTimeToPowerOff;
     may_reboot_again_until_ = now() + kTimeToPowerOff;
-    if (!read_file(status_file_)) limit_wait_for_reboot();
+    if (!read_file(status_file_)) {
+      limit_wait_for_reboot();
+    } else if (least_age_of_pending_reboot(status_file_)) {
+      notes_.powers_off_by = Time::max();
+    }
   } else if (name == "RESET") {
     if (now() >= rebooted_at_ + kResetsOfOneReboot) {
       rebooted_at_ = now();
