@@ -6,7 +6,7 @@ import time
 from tests.lab import system
 from tests.lab.linux import image
 from tests.stock.enrolment import enrol, start
-from tests.stock.evacuation import evacuate
+from tests.stock.evacuation import evacuate, nest
 from tests.stock.install import install
 from tests.stock.rig import SUITES, Rig
 
@@ -31,6 +31,7 @@ _STEPS = {
     "install": install,
     "enrol": enrol,
     "evacuate": evacuate,
+    "nest": nest,
     "down": Rig.down,
 }
 

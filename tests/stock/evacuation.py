@@ -39,3 +39,16 @@ def evacuate(rig):
         guest.evacuate_through_a_cut("h2", "h1", "hybrid")
         guest.check()
     guest.delete()
+
+
+def nest(rig):
+    """A guest that could run VMs moves by post-copy, even between qualified hosts."""
+    guest = Guest(rig, "nest", "10.88.0.3/16")
+    guest.make_disk()
+    (xml := rig.folder / "nest.xml").write_text(guest.domain(svm="require"))
+    print(rig.ferry("vm", "create", "nest", "--domain", xml, "--host", "h1"), flush=True)
+    guest.await_boot()
+    guest.serve()
+    guest.evacuate_through_a_cut("h1", "h2", "postcopy", names_mode=False)
+    guest.check()
+    guest.delete()

@@ -22,11 +22,11 @@ class Guest:
         self.disk, self._console = f"{STORAGE}/{name}.qcow2", f"{STORAGE}/{name}.console"
         self.client = None
 
-    def domain(self, vcpus=1, shape="", cpu="", devices=""):
+    def domain(self, vcpus=1, shape="", cpu="", devices="", svm="disable"):
         words = f"address={self.address} loads=disk,churn"
         return f"""<domain type='kvm'>
   <name>{self.name}</name> <memory unit='MiB'>{MIB}</memory> <vcpu>{vcpus}</vcpu>
-  <cpu mode='host-model'><feature policy='disable' name='svm'/>{cpu}</cpu> {shape}
+  <cpu mode='host-model'><feature policy='{svm}' name='svm'/>{cpu}</cpu> {shape}
   <os>
     <type arch='x86_64' machine='q35'>hvm</type> <kernel>{STORAGE}/vmlinuz</kernel> <initrd>{STORAGE}/initrd</initrd>
     <cmdline>console=ttyS0 loglevel=5 mitigations=off {words}</cmdline>
@@ -96,9 +96,9 @@ class Guest:
         counts = rig.shell(name, "cat /sys/fs/cgroup/machine.slice/memory.stat")
         assert int(re.search(r"^shmem (\d+)", counts, re.M)[1]) >= MIB << 20, counts
 
-    def evacuate_through_a_cut(self, source, destination, mode):
+    def evacuate_through_a_cut(self, source, destination, mode, names_mode=True):
         rig = self.rig
-        job = rig.start_job("evacuate", source, "--mode", mode)
+        job = rig.start_job("evacuate", source, *(["--mode", mode] if names_mode else []))
         latest = lambda: (rig.ask("migrations", "--job", job) or [{}])[-1]
         until(lambda: latest().get("bytes_done", 0) > 16e6, "pages to flow")
         rig.machines("cut", destination)
