@@ -6,9 +6,11 @@
 
 **Cause.** QEMU gives a late answer to whoever is connected by then. The new libvirtd's answers were off by one, so it took the monitor for broken.
 
-**Fix.** QEMU accepts no connection while the old one is open. So `ferry-qemu` holds a copy of libvirtd's end during each command. If libvirtd ends meanwhile, a thread keeps that copy until QEMU has answered one more question.
-If the copy can't be had, the command goes without it. That was not run under AppArmor. The VM is still at risk if `ferry-qemu` dies in the same seconds.
+**Fix.** QEMU accepts no connection while the old one is open. So a keeper holds a copy of libvirtd's end. When libvirtd ends, it keeps that copy until QEMU has answered one more question.
+If the copy can't be had, commands go without it.
 
-**Cost.** A few system calls for each command, and one search of libvirtd's descriptors for each connection.
+**What failed.** At first `ferry-qemu` held the copy itself, during each command. The VM was still ended if that process died in the same seconds, as the form `alone` shows.
+
+**Cost.** One idle process for each enrolled VM, and one search of libvirtd's descriptors for each connection.
 
 **Test.** `restarted_libvirtd_kills_an_enrolled_vm` and `hung_storage_and_a_restart_kill_an_enrolled_vm`. Without the fix, the first one's form with a slow flush has passed once; its form `tpm` failed each time.

@@ -2,7 +2,7 @@
 
 QEMU gives its late answer to the new libvirtd, which takes the monitor for broken. Here the handover's `stop` waits for a
 disk's flush, which strace delays. With `tpm` the saving of the devices waits for a paused swtpm.
-Breaks P97, P10 and P177. With `control` libvirtd does not restart.
+Breaks P97, P10 and P177. With `alone` the VM's ferry-qemu dies too. With `control` libvirtd does not restart.
 """
 
 import os
@@ -39,12 +39,14 @@ def check():
     until(lambda: vm.record(bed.a).runs[-1].stop, "the stop to begin", 30)
     time.sleep(0.5)  # for QEMU to read the command
     if "control" not in sys.argv:
+        if "alone" in sys.argv:
+            os.kill(vm.pid(bed.a), signal.SIGKILL)
         bed.a.libvirt.kill()
         bed.a.libvirt.start()
     time.sleep(2)  # for libvirtd to reach QEMU
     heal()
     result = result_of(move)[0]
-    if within(5, lambda: vm.virsh("domstate") == "shut off"):
+    if within(5, lambda: vm.host.libvirt.domains().get(vm.name, "shut off") == "shut off"):
         last = [line for line in bed.a.libvirt.log_of(vm.name).splitlines() if "signal" in line]
         return f"the move is {result}, and the VM is dead: {last}"
 

@@ -176,11 +176,14 @@ def test_the_old_copy_is_held_with_ferry_dead_and_a_forced_resume_is_found():
 
 
 @with_linux
-def test_it_is_lost_and_gets_no_zeros_if_its_old_qemu_dies_while_it_is_split():
+def test_it_is_lost_and_gets_no_zeros_if_its_old_qemu_and_its_keeper_die_while_it_is_split():
     bed = LinuxAgents(hold=["half"], link_mbit=1000, hosts_per_rack=2)
     move = bed.move(vm := await_movable(enrol(bed, boot_plain(bed))))
     bed.reach("half")
+    status = open(f"/proc/{own_qemu(vm)}/status").read()
+    assert (keeper := int(status.partition("TracerPid:")[2].split()[0]))
     os.kill(own_qemu(vm), signal.SIGKILL)
+    os.kill(keeper, signal.SIGKILL)
     until(lambda: not vm.state(bed.a), "its agent to notice")
     bed.release()
     assert (outcome := move.outcome(bed.b))["result"] == "LOST", outcome

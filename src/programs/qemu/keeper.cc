@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -74,6 +75,11 @@ bool Keeper::dismiss() {
   return true;
 }
 
+bool Keeper::has_named_block() {
+  struct stat block{};
+  return ::fstat(kControlBlockFd, &block) == 0 && block.st_nlink > 0;
+}
+
 void Keeper::await_end_of_ferry_qemu() {
   for (pollfd closed{STDIN_FILENO, POLLHUP}; ::poll(&closed, 1, -1) != 1;) {
   }
@@ -90,6 +96,13 @@ std::optional<libvirt::Handle> Keeper::await_end(const HostSettings& host,
       if (!*found || ::virDomainGetID((*found)->get()) != id) return std::move(*found);
     }
   }
+}
+
+Fd Keeper::take_shared() {
+  google::protobuf::StringValue packet;
+  std::vector<Fd> shared;
+  std::ignore = wire::receive_packet(STDIN_FILENO, packet, &shared);
+  return shared.empty() ? Fd() : std::move(shared.front());
 }
 
 void Keeper::drop_shared() { ::recv(STDIN_FILENO, nullptr, 0, MSG_DONTWAIT); }

@@ -24,10 +24,12 @@ class Keeper {
 
   // These are for the keeper itself.
   static constexpr int kControlBlockFd = 3;
+  static bool has_named_block();  // its agent removes it as it forgets the copy
   static void await_end_of_ferry_qemu();
   // Of the copy with that id of libvirt's. Gives the domain that then has its name, if any.
   static std::optional<libvirt::Handle> await_end(const HostSettings& host,
                                                   const std::string& domain, unsigned id);
+  static Fd take_shared();  // the next, or none once ferry-qemu has ended
   static void drop_shared();
 
  private:

@@ -1,7 +1,6 @@
 #include "programs/qemu/leftovers.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
 #include <thread>
@@ -33,15 +32,10 @@ void outlast_libvirtd(const HostSettings& host, const std::function<Result<>(vir
   }
 }
 
-bool has_agent_forgotten_move() {
-  struct stat block{};
-  return ::fstat(Keeper::kControlBlockFd, &block) != 0 || block.st_nlink == 0;
-}
-
 // The agent keeps a copy that has refused until its source is heard, however long that takes.
 Arrival await_verdict() {
   for (Time give_up_at = now() + kTimeToHearOfAbort;; std::this_thread::sleep_for(10ms)) {
-    if (!has_agent_forgotten_move()) give_up_at = now() + kTimeToHearOfAbort;
+    if (Keeper::has_named_block()) give_up_at = now() + kTimeToHearOfAbort;
     const Arrival arrival = memory::ControlBlock::judge_arrival(Keeper::kControlBlockFd);
     if (arrival != Arrival::kUndecided || now() > give_up_at) return arrival;
   }

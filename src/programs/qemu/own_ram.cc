@@ -1,11 +1,9 @@
 #include "programs/qemu/own_ram.h"
 
-#include <google/protobuf/wrappers.pb.h>
 #include <poll.h>
 
 #include "programs/qemu/domain_xml.h"
 #include "programs/qemu/rendezvous.h"
-#include "wire/packet.h"
 
 namespace ferry::qemu::own_ram {
 namespace {
@@ -51,10 +49,8 @@ bool is_used_by(const std::string& live_xml) {
 
 void serve(const HostSettings& host, const std::string& domain) {
   ::close(Keeper::kControlBlockFd);
-  google::protobuf::StringValue packet;
-  std::vector<Fd> shared;
-  if (!wire::receive_packet(STDIN_FILENO, packet, &shared) || shared.empty()) return;
-  const Fd& listener = shared.front();
+  const Fd listener = Keeper::take_shared();
+  if (!listener) return;
   libvirt::Connection connection;
   std::optional<unsigned> id;  // libvirt's, at the last look
   while (true) {

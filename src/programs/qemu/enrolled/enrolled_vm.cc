@@ -12,6 +12,7 @@
 #include "programs/qemu/ending.h"
 #include "programs/qemu/enrolled/admission.h"
 #include "programs/qemu/enrolled/disk_covers.h"
+#include "programs/qemu/enrolled/ram_keeper.h"
 #include "programs/qemu/pending_reboot.h"
 #include "programs/qemu/trailer.h"
 #include "wire/census.h"
@@ -170,6 +171,7 @@ Result<> EnrolledVm::check_paused() {
 // lock holds every other change back. What got in before either is found by the looks that follow.
 Result<Description> EnrolledVm::guard() {
   if (!offer_) return fail("its process was replaced after the move was offered");
+  ram_keeper::start(ram_keeper_, domain_.host(), qemu_.pid());
   if (const Result<> noted = enter(Stage::kGuarded); !noted) return fail(noted.error());
   Result<Description> description = domain_.give_up();
   if (!description) return description;
@@ -346,6 +348,7 @@ Result<Duration> EnrolledVm::tend() {
     // libvirt may have passed on an ended process's last command only now.
     if (qemu_.ram().is_held()) std::ignore = qemu_.release(domain_.finder(), long_job_);
     long_job_.reset();
+    ram_keeper_.is_running();  // reaps it
     publish(look());
   }
   const bool may_stay = is_stopped && !memory::ControlBlock::may_have_left(guest::kControlBlockFd);

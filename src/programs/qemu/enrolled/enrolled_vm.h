@@ -71,6 +71,7 @@ class EnrolledVm final : public Driver {
   Life life_;
   RunRecord record_;
   ClockKeeper clock_;
+  Keeper ram_keeper_;
   bool watches_domain_ = false;  // not in a handover that an earlier process began
   OpenedFiles opened_;
   std::string drives_;  // their summary when opened_ was made

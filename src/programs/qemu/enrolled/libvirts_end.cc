@@ -30,37 +30,49 @@ void read_all_answers(const Fd& monitor) {
 
 }  // namespace
 
-std::optional<LibvirtsEnd> LibvirtsEnd::find(const memory::ForeignRam& qemu) {
-  LibvirtsEnd end;
+bool LibvirtsEnd::keep(const memory::ForeignRam& qemu, const HostSettings& host) {
   pid_t pid = 0;
+  std::string path;  // of the monitor
   find_descriptor(static_cast<pid_t>(qemu.layout().pid), qemu.pidfd(), [&](const Fd& socket) {
     if (!leads_to_libvirt(socket)) return false;
     pid = peer_of(socket.get()).pid;
-    end.path_ = path_of(socket, ::getsockname).value_or("");
+    path = path_of(socket, ::getsockname).value_or("");
     return true;
   });
-  end.libvirtd_ = Fd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
-  if (!end.libvirtd_) return std::nullopt;
-  end.number_ = find_descriptor(pid, end.libvirtd_.get(), [&](const Fd& socket) {
-    return path_of(socket, ::getpeername) == end.path_;
-  });
-  if (end.number_ < 0) return std::nullopt;
-  return end;
+  const Fd libvirtd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+  if (!libvirtd) return false;
+  const auto leads_to_qemu = [&](const Fd& socket) {
+    return path_of(socket, ::getpeername) == path;
+  };
+  const Fd end = memory::copy_descriptor_of(libvirtd.get(),
+                                            find_descriptor(pid, libvirtd.get(), leads_to_qemu));
+  if (!leads_to_qemu(end)) return false;
+
+  // An earlier ferry-qemu may have left a keeper, and two would read each other's answers.
+  const Fd place(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_un address = rendezvous_for("monitor/" + std::to_string(memory::inode_of(end)));
+  if (::bind(place.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    return errno == EADDRINUSE;
+  }
+  Keeper& keeper = keepers_.emplace_back();
+  return keeper.start({kKeepersCommand}, host) && keeper.share(place) && keeper.share(libvirtd) &&
+         keeper.share(end);
 }
 
-Fd LibvirtsEnd::copy() const {
-  Fd socket = memory::copy_descriptor_of(libvirtd_.get(), number_);
-  return path_of(socket, ::getpeername) == path_ ? std::move(socket) : Fd();
+bool LibvirtsEnd::has_lost_a_keeper() {
+  return keepers_.remove_if([](Keeper& keeper) { return !keeper.is_running(); }) > 0;
 }
 
-void LibvirtsEnd::keep_until_answered(Fd copy) && {
-  std::thread([libvirtd = std::move(libvirtd_), monitor = std::move(copy)] {
-    // A libvirtd that stops in good order hangs up on us first, and still reads the monitor.
-    std::array<pollfd, 2> ends{{{libvirtd.get(), POLLIN}, {monitor.get(), POLLRDHUP}}};
-    while (::poll(ends.data(), ends.size(), -1) < 0) {
-    }
-    if (ends[0].revents != 0) read_all_answers(monitor);
-  }).detach();
+void LibvirtsEnd::serve() {
+  ::close(Keeper::kControlBlockFd);
+  const Fd place = Keeper::take_shared();
+  const Fd libvirtd = Keeper::take_shared();
+  const Fd monitor = Keeper::take_shared();
+  if (!monitor) return;
+  std::array<pollfd, 2> ends{{{libvirtd.get(), POLLIN}, {monitor.get(), POLLRDHUP}}};
+  while (::poll(ends.data(), ends.size(), -1) < 0) {
+  }
+  if (ends[0].revents != 0) read_all_answers(monitor);
 }
 
 }  // namespace ferry::qemu::enrolled

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <optional>
-#include <string>
+#include <list>
 
 #include "io/memory/foreign_ram.h"
+#include "programs/qemu/keeper.h"
 
 namespace ferry::qemu::enrolled {
 
@@ -11,22 +11,21 @@ namespace ferry::qemu::enrolled {
 //
 // If libvirtd restarts while QEMU is slow to obey a command, the answer goes to the new libvirtd,
 // which takes the monitor for broken and ends the VM. But QEMU accepts no connection while the old
-// one is open. So each of our commands is given with a copy of this end in hand.
+// one is open. So a keeper has a copy of this end, until libvirtd has ended and QEMU owes no
+// answer.
 class LibvirtsEnd {
  public:
-  // Nothing if no libvirtd is connected, or if we may not look into it.
-  static std::optional<LibvirtsEnd> find(const memory::ForeignRam& qemu);
+  static constexpr const char* kKeepersCommand = "keep-monitor";
 
-  // None once libvirtd has closed it.
-  Fd copy() const;
-  // For a command whose answer did not reach us. A thread keeps that copy until libvirtd has ended
-  // and QEMU owes no answer.
-  void keep_until_answered(Fd copy) &&;
+  // For each new libvirtd. False if none is connected, or if we may not look into it.
+  bool keep(const memory::ForeignRam& qemu, const HostSettings& host);
+  // Whether that is worth another call, since a keeper has ended. It says so once for each.
+  bool has_lost_a_keeper();
+  // The keeper's whole work.
+  static void serve();
 
  private:
-  Fd libvirtd_;  // a pidfd
-  int number_ = -1;
-  std::string path_;  // of the monitor
+  std::list<Keeper> keepers_;
 };
 
 }  // namespace ferry::qemu::enrolled

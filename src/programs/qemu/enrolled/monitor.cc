@@ -17,21 +17,19 @@ namespace {
 // It lasts as long as the process, since libvirt's thread may call it at any time.
 class Relay {
  public:
-  Relay(std::string uri, std::string name, Fd events)
-      : uri_(std::move(uri)), name_(std::move(name)), events_(std::move(events)) {}
+  Relay(HostSettings host, std::string name, Fd events)
+      : host_(std::move(host)), name_(std::move(name)), events_(std::move(events)) {}
 
   Result<std::string> pass(const std::string& request, int fd) {
     if (!is_connected()) {
       if (const Result<> connected = connect(); !connected) return fail(connected.error());
     }
-    Fd end = copy_libvirts_end();
+    keep_libvirts_end();
     char* answer = nullptr;
     ::virDomainQemuMonitorCommandWithFiles(domain_.get(), request.c_str(), fd >= 0 ? 1 : 0, &fd,
                                            nullptr, nullptr, &answer, 0);
     Result<std::string> text = libvirt::take(answer);
     has_reached_qemu_ = text.has_value();
-    if (!text && end && end_ && !is_connected())
-      std::move(*end_).keep_until_answered(std::move(end));
     return text;
   }
 
@@ -40,20 +38,18 @@ class Relay {
     return domain_ && ::virConnectIsAlive(::virDomainGetConnect(domain_.get())) == 1;
   }
 
-  // None before the enrolment. The search takes a while, so it is given up once it has failed
+  // Not before the enrolment. The search takes a while, so it is given up once it has failed
   // although this libvirtd was connected.
-  Fd copy_libvirts_end() {
-    if (!end_ && looks_for_end_) {
-      if (const Result<memory::ForeignRam> qemu = memory::ForeignRam::open(guest::kImageFd)) {
-        end_ = LibvirtsEnd::find(*qemu);
-        looks_for_end_ = !has_reached_qemu_;
-      }
+  void keep_libvirts_end() {
+    looks_for_end_ |= end_.has_lost_a_keeper();
+    if (!looks_for_end_) return;
+    if (const Result<memory::ForeignRam> qemu = memory::ForeignRam::open(guest::kImageFd)) {
+      looks_for_end_ = !end_.keep(*qemu, host_) && !has_reached_qemu_;
     }
-    return end_ ? end_->copy() : Fd();
   }
 
   Result<> connect() {
-    Result<libvirt::Handle> found = libvirt::find(uri_, name_);
+    Result<libvirt::Handle> found = libvirt::find(host_.libvirt, name_);
     if (!found) return fail(found.error());
     virConnect* connection = ::virDomainGetConnect(found->get());
     // libvirt's header asks for this cast.
@@ -66,12 +62,11 @@ class Relay {
       return libvirt::check(-1);
     }
     domain_ = std::move(*found);
-    end_.reset();
     looks_for_end_ = true;
     has_reached_qemu_ = false;
     // Before our first command, since libvirt writes its status when it taints the domain.
     if (const std::optional<Duration> age =
-            least_age_of_pending_reboot(status_file_of(uri_, name_))) {
+            least_age_of_pending_reboot(status_file_of(host_.libvirt, name_))) {
       tell(kMissedRebootEvent, fmt::format(R"({{"ago_ms":{}}})", *age / 1ms));
     }
     return {};
@@ -98,23 +93,23 @@ class Relay {
     ::send(events_.get(), line.data(), line.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
   }
 
-  const std::string uri_;
+  const HostSettings host_;
   const std::string name_;
   const Fd events_;
   libvirt::Handle domain_;
-  std::optional<LibvirtsEnd> end_;
+  LibvirtsEnd end_;
   bool looks_for_end_ = true;
   bool has_reached_qemu_ = false;  // by the last command
 };
 
 }  // namespace
 
-Result<Qmp> monitor_through_libvirt(const std::string& uri, const std::string& domain) {
+Result<Qmp> monitor_through_libvirt(const HostSettings& host, const std::string& domain) {
   std::array ends{-1, -1};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     return fail_with_errno("can't make a socket");
   }
-  const auto relay = std::make_shared<Relay>(uri, domain, Fd(ends[1]));
+  const auto relay = std::make_shared<Relay>(host, domain, Fd(ends[1]));
   Qmp monitor(Fd(ends[0]), std::bind_front(&Relay::pass, relay));
   if (const Result<> made = libvirt::check(::virEventRegisterDefaultImpl()); !made) {
     return fail(made.error());

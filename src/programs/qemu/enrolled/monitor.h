@@ -1,5 +1,6 @@
 #pragma once
 
+#include "programs/qemu/host_settings.h"
 #include "programs/qemu/qmp.h"
 
 namespace ferry::qemu::enrolled {
@@ -13,6 +14,6 @@ constexpr const char* kMissedRebootEvent = "FERRY_MISSED_REBOOT";
 // The only monitor of a QEMU that Ferry did not start is libvirt's, so commands and events go by
 // way of libvirt. Events come a little late, and not at all while libvirtd is down. Call it once,
 // before any other call to libvirt.
-Result<Qmp> monitor_through_libvirt(const std::string& uri, const std::string& domain);
+Result<Qmp> monitor_through_libvirt(const HostSettings& host, const std::string& domain);
 
 }  // namespace ferry::qemu::enrolled
