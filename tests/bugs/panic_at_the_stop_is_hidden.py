@@ -1,16 +1,21 @@
 """A VM panics between its source's last check and its stop. The move runs it again, so libvirt and Ferry show the dead VM as running.
 
 The moment lasts about 10 ms. To meet it, ferry-qemu and QEMU are run by turns until the first has made the file for the VM's state.
-Breaks P32. Cause: Vm::hand_over() looks for a crash only before it saves the VM.
+With `watchdog`, its watchdog pauses it instead. Breaks P32. Cause: Vm::hand_over() looks for a crash only before it saves the VM.
 """
 
 import contextlib
 import signal
+import sys
 
 from libvirt_rig import *
 
 # Writes itself to the third sector, and reads its disk's second sector again and again. Once that is not empty, it reports a panic, and halts.
 CODE = "31c0 8ed8 8ec0 b80103 bb007c b90300 ba8000 cd13 b80102 bb007e b90200 ba8000 cd13 803e007e00 74dd ba0505 b001 ee fa f4"
+DEVICE, EVENT = "<panic model='isa'/>", b"GUEST_PANICKED"
+if "watchdog" in sys.argv:
+    CODE = CODE.replace("ba0505 b001", "ba4304 b00f")  # sets it to no time at all
+    DEVICE, EVENT = "<watchdog model='ib700' action='pause'/>", b"WATCHDOG"
 
 
 def freeze(pid):
@@ -43,7 +48,7 @@ def run_by_turns(ferry, qemu, turn_s):
 
 def check():
     bed, disk = LinuxAgents(), system_disk(boot_sector(CODE))
-    devices, more = disk_xml(disk) + "<panic model='isa'/>", "<on_crash>preserve</on_crash>"
+    devices, more = disk_xml(disk) + DEVICE, "<on_crash>preserve</on_crash>"
     vm = bed.create_tiny(devices=devices, more=more)
     until(lambda: any(disk.read_bytes()[1024:1536]), "the guest to boot", 120)
     bed.virsh_shows(vm)
@@ -53,7 +58,7 @@ def check():
         # The guest's own writes to the next sector can put this byte back, so it is written again.
         with open(disk, "r+b") as file:
             os.pwrite(file.fileno(), b"!", 512)
-        return has_unread(ferry, b"GUEST_PANICKED")  # libvirt waits for its lock to show that
+        return has_unread(ferry, EVENT)  # libvirt waits for its lock to show that
 
     for turn_s in (
         0.02,

@@ -30,8 +30,8 @@ def lose_the_keeper(bed, vm):
     holder = vm.pid(bed.a)
     lists = Path(f"/proc/{holder}/task").glob("*/children")
     system.freeze(holder)
-    (keeper,) = (int(child) for each in lists for child in each.read_text().split())
-    for pid in keeper, holder:
+    assert (keepers := [int(child) for each in lists for child in each.read_text().split()])
+    for pid in *keepers, holder:
         os.kill(pid, signal.SIGKILL)
 
 

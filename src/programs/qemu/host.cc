@@ -93,7 +93,14 @@ Result<> ask_libvirt(const HostSettings& settings, wire::Hypervisor& host) {
 Result<> check_host(const HostSettings& settings, wire::Hypervisor& host) {
   if (const Result<Fd> device = open_fault_device(); !device) return fail(device.error());
   if (const Result<> allowed = check_capabilities(); !allowed) return allowed;
-  return ask_libvirt(settings, host);
+  if (Result<> asked = ask_libvirt(settings, host); !asked) return asked;
+  if (settings.accepts(HostSettings::kRootQemu)) return {};
+  const Result<uid_t> user = find_qemu_user(settings);
+  if (!user) return fail(user.error());
+  if (*user != 0 && *user != ::geteuid()) return {};
+  return fail(
+      "libvirt runs QEMU as root or as the agent's user, so one VM could stall this host's moves: "
+      "change `user` in qemu.conf, or add root-qemu to vm-risks");
 }
 
 }  // namespace

@@ -112,10 +112,11 @@ bool is_ferrys_monitor(int fd) {
   });
 }
 
+bool leads_to_sanlock(int fd) { return has_name(fd, ::getpeername, "/sanlock.sock"); }
+
 // libvirt leaves this connection open in QEMU, so that the leases end when QEMU does.
 bool leads_to_lock_manager(int fd) {
-  return has_name(fd, ::getpeername, "/virtlockd-sock") ||
-         has_name(fd, ::getpeername, "/sanlock.sock");
+  return has_name(fd, ::getpeername, "/virtlockd-sock") || leads_to_sanlock(fd);
 }
 
 // Returns 0 at the first descriptor that is wanted, ENOENT if none is, or another errno.
@@ -437,6 +438,8 @@ int obey_about_libvirt(Request::Kind kind, std::string_view events) {
       return tell_libvirt_in_job(events, /*ends_query=*/kind == Request::kSayInJob);
     case Request::kSay:
       return tell_libvirt(events);
+    case Request::kFindSanlock:
+      return find_descriptor(leads_to_sanlock);
     case Request::kFindLockManager:
       return find_descriptor(leads_to_lock_manager);
     default:

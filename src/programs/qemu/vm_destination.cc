@@ -8,6 +8,7 @@ namespace ferry::qemu {
 
 // Does now whatever a Load needs that doesn't depend on the state, to keep it out of the blackout.
 Result<> Vm::prepare_to_load() {
+  if (would_lose_lease_version_) return fail(kUnderSanlock);
   if (const Result<> allowed = check_files(); !allowed) return allowed;
   if (Result<> fits = domain_.source_facts().check_against(SourceFacts::gather(qmp_)); !fits) {
     return fits;

@@ -23,6 +23,7 @@ std::string Vm::find_blocker() {
   const Result<> savable = check_savable(qmp_, state, identity_.shape.pages);
   if (!savable && qmp_.order("query-status")) return savable.error();  // else conclude() says why
   if (!are_all_backends_in_image(qmp_)) return kHasOtherDimms;
+  if (would_lose_lease_version_) return kUnderSanlock;
   if (crashed) return "it has crashed: see `virsh domstate --reason`";
   // QEMU ends if it is asked to give up a disk that it does not have, and takes them only to run.
   if (may_lack_disks_) {

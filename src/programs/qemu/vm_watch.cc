@@ -58,6 +58,9 @@ void Vm::on_event(const Json& event) {
                                unix_time() - time, powers_off_by_);
   } else if (name == "GUEST_PANICKED") {
     has_panicked_ = text_at(event, "/data/action") != "run";
+  } else if (name == "WATCHDOG") {
+    // The save replaces the state that tells of this, so it is carried as a panic is.
+    has_panicked_ |= is_saving(state_) && text_at(event, "/data/action") == "pause";
   } else if (name == preload::kLibvirtEvent) {
     libvirts_pid_ = static_cast<pid_t>(number_at(event, "/data/pid"));
   } else if (name == "SHUTDOWN") {

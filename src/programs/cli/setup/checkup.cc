@@ -104,7 +104,7 @@ std::optional<Result<Json>> hypervisor_of_agent(const ConfigFile& agent) {
 
 Result<Json> hypervisor_by_our_rights(const ConfigFile& agent) {
   std::vector<std::string> arguments{"describe-host"};
-  for (const char* key : {"vm-folders", "vm-bridges", "libvirt", "hybrid-under-kvm"}) {
+  for (const char* key : {"vm-folders", "vm-bridges", "vm-risks", "libvirt", "hybrid-under-kvm"}) {
     for (const auto& value : agent.list(key)) {
       arguments.push_back(fmt::format("--{}={}", key, value));
     }

@@ -2,6 +2,7 @@
 
 #include "programs/qemu/enrolled/disk_owners.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
+#include "programs/qemu/local_paths.h"
 #include "programs/qemu/own_ram.h"
 
 namespace ferry::qemu::enrolled {
@@ -36,11 +37,14 @@ Result<std::string> local_xml_of(const Domain& domain) {
   return found ? libvirt::local_xml(*found) : fail(found.error());
 }
 
-Result<> check_plain_disks(const std::string& local_xml, bool owners_stay) {
+Result<> check_plain_disks(const HostSettings& host, const std::string& local_xml,
+                           bool owners_stay) {
   if (has_disk_with_default_cache(local_xml)) {
     return fail("a writable disk names no cache mode: enrol it by `virsh migrate`");
   }
-  return owners_stay ? Result<>() : check_disk_owners(local_xml);
+  if (owners_stay) return {};
+  const Result<std::string> located = with_volume_paths(host, local_xml);
+  return located ? check_disk_owners(*located) : fail(located.error());
 }
 
 Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, Domain& domain,
@@ -51,7 +55,8 @@ Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, D
   if (const Result<> allowed = check_policy(domain); !allowed) return fail(allowed.error());
   const Result<std::string> local = local_xml_of(domain);
   if (!local) return fail(local.error());
-  if (const Result<> fit = check_plain_disks(*local, owners_stay); !fit) return fail(fit.error());
+  if (const Result<> fit = check_plain_disks(host, *local, owners_stay); !fit)
+    return fail(fit.error());
   const Result<memory::ForeignLayout> layout =
       ForeignQemu::enrol(monitor, identity.shape.pages, *local);
   if (!layout) return fail(layout.error());

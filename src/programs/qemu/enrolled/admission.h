@@ -13,7 +13,8 @@ Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, D
 
 // What a domain must meet beside the host's policy, since Ferry did not choose how its disks were
 // opened. A disk may be plugged in later, so each offer looks again.
-Result<> check_plain_disks(const std::string& local_xml, bool owners_stay);
+Result<> check_plain_disks(const HostSettings& host, const std::string& local_xml,
+                           bool owners_stay);
 
 Result<std::string> local_xml_of(const Domain& domain);
 

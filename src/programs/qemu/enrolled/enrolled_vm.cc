@@ -114,7 +114,8 @@ Result<> EnrolledVm::note_opened_files() {
   opened_ = std::move(*opened);
   domain_.disk_watch().set_opened(opened_);
   const Result<std::string> local = local_xml_of(domain_);
-  Result<> fit = local ? check_plain_disks(*local, notes_.owners_stay) : fail(local.error());
+  Result<> fit =
+      local ? check_plain_disks(domain_.host(), *local, notes_.owners_stay) : fail(local.error());
   if (fit) drives_ = summary;
   return fit;
 }
