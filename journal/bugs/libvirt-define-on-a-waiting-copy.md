@@ -5,6 +5,13 @@
 **Found by.** An independent check of real VMs, by a model.
 
 **Cause.** A define takes no job, so the arrival's job does not hold it back (P170). A pin would refuse it, but libvirt then [drops a transient domain](libvirt-drops-a-domain.md).
-The copy could be defined from its start, with its file set aside as on a source. That was not built.
+
+**What failed.** [An experiment](../experiments/guards_for_a_waiting_copy.py) tried the first two on real copies.
+
+| option | outcome |
+| --- | --- |
+| pin the transient copy | The define fails, and libvirt drops the copy from its list. A VM that then arrived could not be managed |
+| define the copy from its start, so that it can be pinned | If the VM has leases, an `autostart` and a `desc --config` that wait for the copy are both confirmed when it is aborted, and lost. Today they fail |
+| send the definition to the source | Not built. It needs a new path from one agent to the other after their move has ended, and a rule for a source that has been defined anew too |
 
 **Test.** `failed_move_leaves_things_behind lacks` is expected to fail.

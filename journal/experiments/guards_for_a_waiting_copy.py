@@ -1,6 +1,6 @@
 """Tries, with plain libvirt calls, three ways to guard a waiting copy's definition and autostart.
 
-    PYTHONPATH=.:tests/bugs /usr/bin/python3 journal/experiments/guards_for_a_waiting_copy.py pin|early|reload
+    PYTHONPATH=.:tests/bugs /usr/bin/python3 journal/experiments/guards_for_a_waiting_copy.py pin|early|reload [leases]
 """
 
 import os
@@ -9,14 +9,16 @@ import sys
 import time
 
 from libvirt_rig import STORAGE, LinuxAgents, in_background, run, until
+from tests.integration.test_libvirt_handover import leased_vm
 
 
 def check() -> None:
     bed = LinuxAgents(hosts_per_rack=2)
-    bed.virsh_shows(vm := bed.create_tiny())
+    bed.virsh_shows(vm := leased_vm(bed)[0] if "leases" in sys.argv else bed.create_tiny())
     (path := STORAGE / "vm.xml").write_text(vm.virsh("dumpxml", "--inactive"))
     there = bed.b.libvirt
     if "reload" in sys.argv:
+        there.load_driver("storage")
         (STORAGE / "pool").mkdir()
         there.virsh("pool-define-as", "detached", "dir", "--target", STORAGE / "pool")
         there.virsh("pool-autostart", "detached")
