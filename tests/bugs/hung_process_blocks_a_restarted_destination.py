@@ -55,7 +55,8 @@ def check_split():
             round(time.time() - since) for since, _ in record_of(fleet, "r1h0", "vm").blocked
         ]
         return f"no page in 30 s on a perfect network; its vCPU has been blocked for {blocked} s; shown as {state_of(fleet, 'vm')}"
-    until(lambda: runs_on(fleet, "r1h0", "vm"), "the guest to run on", 60)
+    if not within(30, lambda: runs_on(fleet, "r1h0", "vm")):
+        return "every page has arrived, but its vCPU is still blocked"
 
 
 def check_handover():

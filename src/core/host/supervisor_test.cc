@@ -61,6 +61,19 @@ TEST_F(SupervisorTest, RunsAGuestThatItFindsStoppedAndSaysSoUntilItRuns) {
   EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
 }
 
+TEST_F(SupervisorTest, SendsOnlyAttachUntilAGuestThatWasAdoptedInSilenceAnswers) {
+  attach(Status::EMPTY);
+  inbound.phase = DestinationPhase::kPrepared;
+  supervisor->attach_first();
+  ask(GuestRequest::kLoad);
+  EXPECT_EQ(next(), Command::kAttach);
+  supervisor->on_disconnected("");
+  wait(1);
+  EXPECT_EQ(next(), Command::kAttach);
+  says(Status::EMPTY);
+  EXPECT_EQ(next(), Command::kLoad);
+}
+
 TEST_F(SupervisorTest, TellsAMoveThatItsGuestsOwnerHasEndedIt) {
   outbound.phase = SourcePhase::kOffered;
   Status ended = status(Status::SHUT_DOWN, "it has shut down");

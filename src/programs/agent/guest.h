@@ -77,6 +77,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void on_attach_answer(Fd& socket);
   void attach_later();
   void attach_without_answer();
+  void on_userfault(Fd descriptor);
   Result<> take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds);
 
   // guest_placement.cc

@@ -34,6 +34,20 @@ GuestLink::GuestLink(Runtime& runtime, std::filesystem::path socket_path,
       block_(std::move(block)),
       supervisor_(block_->inbound(), block_->outbound(), std::move(status)) {}
 
+void GuestLink::ask_for_userfault(std::function<void(Fd)> on_answer) {
+  const MutexLock lock(mutex_);
+  on_userfault_ = std::move(on_answer);
+  supervisor_.attach_first();
+}
+
+void GuestLink::pass_on_userfault(Fd descriptor) {
+  const MutexLock lock(mutex_);
+  if (!on_userfault_) return;
+  runtime_.host.post(
+      [take = std::exchange(on_userfault_, nullptr),
+       held = std::make_shared<Fd>(std::move(descriptor))] { take(std::move(*held)); });
+}
+
 void GuestLink::open(Fd socket) {
   const MutexLock lock(mutex_);
   socket ? use(std::move(socket)) : supervisor_.on_disconnected("");
@@ -166,6 +180,7 @@ void GuestLink::receive(const Socket& socket) {
   const Result<wire::Transfer> received = wire::receive_packet(socket->get(), status, &fds);
   if (received == wire::Transfer::kWouldBlock) return;
   take_state_file(status, fds);
+  if (fds.size() > kUserfault) pass_on_userfault(std::move(fds[kUserfault]));
   if (!lacks_real_cpu(status)) return take(socket, received, std::move(status));
   runtime_.host.post(
       [self = shared_from_this(), socket, status] { self->add_real_cpu(socket, status); });

@@ -15,11 +15,16 @@ namespace ferry::agent {
 // Thread-safe.
 class GuestLink : public std::enable_shared_from_this<GuestLink> {
  public:
+  // Those that come with the answer to Attach, in their order.
+  enum Descriptor { kImage, kPageLog, kControlBlock, kUserfault };
+
   // `status` is the guest's answer to Attach.
   GuestLink(Runtime& runtime, std::filesystem::path socket_path,
             std::shared_ptr<const Process> process,
             std::shared_ptr<const memory::ControlBlock> block, wire::GuestStatus status);
 
+  // For a guest that has yet to answer Attach. `on_answer` runs on the host's thread.
+  void ask_for_userfault(std::function<void(Fd)> on_answer);
   // Starts with the connection on which Attach was answered, if it was.
   void open(Fd socket);
   // Hangs up, and never reconnects. The control block is released once nobody holds the link.
@@ -47,6 +52,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   Result<> send(wire::GuestCommand& command) FERRY_REQUIRES(mutex_);
 
   void receive(const Socket& socket);
+  void pass_on_userfault(Fd descriptor);
   void add_real_cpu(const Socket& socket, const wire::GuestStatus& offer);
   void take(const Socket& socket, const Result<wire::Transfer>& received, wire::GuestStatus status);
   void reply_later(Replies replies);
@@ -60,6 +66,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   host::Supervisor supervisor_ FERRY_GUARDED_BY(mutex_);
   Socket socket_ FERRY_GUARDED_BY(mutex_);
   std::optional<Duration> clock_lead_ FERRY_GUARDED_BY(mutex_);
+  std::function<void(Fd)> on_userfault_ FERRY_GUARDED_BY(mutex_);
   bool closed_ FERRY_GUARDED_BY(mutex_) = false;
 };
 

@@ -20,8 +20,10 @@ class Inbound final : public Migration, private migration::StateStore {
   void set_bandwidth(uint32_t mbit) override;
   void on_route(const wire::Orders::Route& route) override;
   // Called once the guest's process has answered Attach. It is sent no command before that.
-  // There may be no `faults` for an adopted guest that has hung or died, unless it is split.
+  // There may be no `faults` for an adopted guest that has hung or died. Pages then reach its
+  // image, but none is mapped until serve() is called, which happens at most once.
   void on_attached(std::shared_ptr<GuestLink> link, std::optional<memory::Userfault> faults);
+  void serve(memory::Userfault faults);
   // Stops reading the guest's page faults.
   void retire() override;
 
@@ -57,8 +59,10 @@ class Inbound final : public Migration, private migration::StateStore {
   const std::shared_ptr<memory::GuestMemory> memory_;
   const std::filesystem::path guests_folder_;
   std::optional<memory::Userfault> faults_;
-  bool retired_ = false;          // on the urgent thread
-  std::atomic<Time> invited_at_;  // when we last sent something that a Start may answer
+  std::atomic<bool> has_faults_ = false;
+  std::atomic<bool> is_released_ = false;  // or is to be, once there are faults_
+  bool retired_ = false;                   // on the urgent thread
+  std::atomic<Time> invited_at_;           // when we last sent something that a Start may answer
   migration::Destination destination_ FERRY_GUARDED_BY(mutex_);
 };
 
