@@ -13,7 +13,7 @@ def check():
     fleet = RolledFleet(racks=1, hosts_per_rack=3)
     fleet.start()
     fleet.boot("web", "r0h1", 16)
-    fleet.boot("confined", "r0h1", 8, more={"host_selector": "" if CONTROL else "name!=r0h0"})
+    fleet.boot("confined", "r0h1", 8, more={} if CONTROL else {"host_selector": "name!=r0h0"})
     fleet.roll(["r0h0", "r0h1"], soak_s=600, bandwidth_mbit=40)
     until(
         lambda: any(m.get("bytes_done", 0) > 12 << 20 for m in moves(fleet)),

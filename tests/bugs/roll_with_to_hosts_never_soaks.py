@@ -18,7 +18,9 @@ def check():
     for index in range(4):
         fleet.boot(f"web{index}", f"r0h{index}")
     roll = fleet.roll(
-        [f"r0h{i}" for i in range(4)], soak_s=40, destination_selector="" if CONTROL else "rack=r1"
+        [f"r0h{i}" for i in range(4)],
+        soak_s=40,
+        **({} if CONTROL else {"destination_selector": "rack=r1"}),
     )
     until(lambda: len(fleet.flashes) == 4 or fleet.get(roll).get("held"), "a hold", 90)
     if len(fleet.flashes) > 2:

@@ -107,6 +107,43 @@ def test_a_bad_request_is_explained_and_changes_nothing(api, method, path, body,
     assert everything(api) == before
 
 
+def test_no_route_takes_a_value_that_means_nothing(api):
+    nonsense = {
+        "integer": [-2, 2**64, 1.5, "1", None],
+        "number": [-1, 1e300, "2099-02-30", None],
+        "boolean": [1, "true", None],
+        "string": [True, ["a"], None, ""],
+        "array": ["a", [1], None, [""]],
+        "object": ["a", [], None],
+    }
+    restrict_nothing = [{"reason": ""}, {"anti_affinity": ""}]
+    sound = {
+        "/v1/jobs": [EVACUATE | {"kind": "rolling"}, {"kind": "migrate", "vm": "vm-a0h0-0"}],
+        "/v1/vms": [VM],
+        "/v1/enrolments": [{"hosts": ["a0h0"]}],
+    }
+    before, taken, tried = everything(api), [], 0
+    for (method, route), operation in OPERATIONS.items():
+        path = route.replace("{id}", "vm-a0h0-0" if "/vms/" in route else "a0h0")
+        if route.startswith("/v1/") and api.call(method, path + "?dry_run=true")[0] != 400:
+            taken.append((method, path, "?dry_run"))
+        if method == "GET":
+            continue
+        content = operation.get("requestBody", {}).get("content", {}).get("application/json", {})
+        mistakes = [{"colour": "red"}] + [
+            {key: value}
+            for key, schema in content.get("schema", {}).get("properties", {}).items()
+            for value in nonsense[schema.get("type", "string")]
+        ]
+        for mistake in (one for one in mistakes if one not in restrict_nothing):
+            for body in sound.get(route, [{}]):
+                tried += 1
+                if (status := api.call(method, path, body | mistake)[0]) != 400:
+                    taken.append((path, mistake, status))
+    assert taken == [] and tried > 300
+    assert everything(api) == before
+
+
 def test_tokens(plane, api):
     before = everything(api)
     stranger, reader = plane.client(role=None), plane.client(role="read-only")

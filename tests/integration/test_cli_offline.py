@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 
 import pytest
@@ -142,3 +143,28 @@ def test_the_doctor_finds_a_foreign_certificate_and_a_silent_controller(fleet):
     results = [(finding["check"], finding["result"]) for finding in findings]
     assert results[0] == ("userfaultfd", "ok")
     assert results[-3:] == [("certificate", "failed"), ("certificate", "ok"), ("API", "failed")]
+
+
+def flags_with_values(*command):
+    """Those of the command and of all below it, with what their help calls each value."""
+    options, _, below = ferry(*command, "--help").stdout.partition("Subcommands:")
+    for flag, kind in re.findall(r"^  (?:-\w,)?(--[\w-]+) ([A-Z]+)", options, re.M):
+        yield command, flag, kind
+    for name in re.findall(r"^  (\w[\w-]*)", below, re.M):
+        yield from flags_with_values(*command, name)
+
+
+def test_no_flag_takes_a_value_that_means_nothing(tmp_path):
+    numbers = ["-2", "nan", "1x"]
+    nonsense = {"N": [*numbers, "9" * 30], "SECONDS": numbers, "TIME": ["2099-02-30T00:00:00Z"]}
+    flags, taken = list(flags_with_values()), []
+    for command, flag, kind in flags:
+        for value in ["", *nonsense.get(kind, [])]:
+            # Some commands first want their arguments.
+            attempts = (
+                ferry(*command, *["x"] * count, flag, value, code=None, env=NO_CONFIG, cwd=tmp_path)
+                for count in range(3)
+            )
+            if not any(done.returncode == 2 and flag in done.stderr for done in attempts):
+                taken.append((*command, flag, value))
+    assert taken == [] and len(flags) > 100

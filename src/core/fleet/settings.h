@@ -53,6 +53,7 @@ struct Settings {
   bool has_other_cells = false;              // and so each roll with a level is sent JobNews
   bool others_patch = false;                 // another live controller has a patch command
   bool others_check = false;                 // or a health command
+  std::string_view lacking_move_command;     // the flag of one that only other controllers have
   wire::Mode default_mode = wire::POSTCOPY;  // a controller's own default is hybrid
   uint32_t whole_handover_ms = 0;            // and kDefaultWholeHandoverMs
   uint32_t max_in_flight = 0;                // this cell's share of the fleet's ceiling; 0 = none

@@ -528,9 +528,11 @@ Reply carry_out(Model& model, const Command& command) {
     case Command::kSubmitJob:
       return submit(model, command.submit_job());
     case Command::kPauseJob:
-      return with_job(model, command.pause_job(), steer, api::Job::paused);
+      return with_job(model, command.pause_job(), steer_in_turn, api::Job::paused,
+                      command.steering());
     case Command::kResumeJob:
-      return with_job(model, command.resume_job(), steer, api::Job::running);
+      return with_job(model, command.resume_job(), steer_in_turn, api::Job::running,
+                      command.steering());
     case Command::kCancelJob:
       return with_job(model, command.cancel_job(), steer, api::Job::cancelling);
     case Command::kChangeJob:

@@ -130,6 +130,7 @@ api::Reply carry_out_unless_overtaken(Model& model, const Command& command) {
   if (!subjects.empty() && !is_repeat && is_overtaken(model, command.fence(), subjects)) {
     return refuse_overtaken(model, command);
   }
+  if (command.fence().is_trial()) return {};
   api::Reply reply = carry_out(model, command);
   if (command.has_submit_job()) {
     if (is_repeat || (is_dry_run && !reply.has_error())) return reply;

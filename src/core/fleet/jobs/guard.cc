@@ -53,11 +53,20 @@ void hold(Model& model, const Job& job, const std::string& doubt) {
   // Only news tells of another cell's roll of this patch, and a new leader has none.
   const bool may_be_in_doubt =
       model.settings.has_other_cells && !job.request().patch_level().empty() && !job.watch.news_at;
-  const bool lacks_news = may_be_in_doubt || !has_news(model, job);
+  const bool lacks_news =
+      job.is(api::JobRequest::rolling) && (may_be_in_doubt || !has_news(model, job));
   job.watch.hold = why.empty() && lacks_news ? "another cell has not been heard" : why;
   if (!why.empty() && !job.request().patch_level().empty()) {
     model.suspect_levels.insert(job.request().patch_level());
   }
+}
+
+// Such a command may veto a move, or attach its guest's disks.
+std::string why_it_cannot_move(const Model& model, const Job& job) {
+  if (model.settings.lacking_move_command.empty() || job.record->view().part_is_through())
+    return "";
+  return fmt::format("the leader of cell {} has no --{}, which another controller has",
+                     model.leadership.cell.value, model.settings.lacking_move_command);
 }
 
 // A roll's hosts of one kind of hardware, in this cell.
@@ -370,10 +379,12 @@ void guard(Model& model, const Job& job) {
       doubt = fmt::format("the leader of cell {} has no {}, which {}", model.leadership.cell.value,
                           option, had_it ? "an earlier one had" : "another controller has");
     }
-    hold(model, job, doubt);
+    hold(model, job, doubt.empty() ? why_it_cannot_move(model, job) : doubt);
     allow_hosts(model, job);
     mark_untried_patches(model, job);
     job.watch.width = width_of(model, job);
+  } else {
+    hold(model, job, why_it_cannot_move(model, job));
   }
   if (const std::string why = why_halt(model, job); !why.empty()) halt(model, job, why);
   note_progress(model, job);

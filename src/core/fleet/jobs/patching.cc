@@ -82,6 +82,7 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
   if (phase == Phase::LATCHING && report.guests_size() > 0) {
     return transition(model, host, Turn::kRefill);  // the record is old
   }
+  if (phase == Phase::LATCHING && !model.settings.patch_command) model.recheck_orders(host);
   if (!job.may_start_moves() || lacks_time_to_patch(model, job)) return;
   if (phase == Phase::LATCHING && host.status->says_safe) {
     return transition(model, host, Turn::kSaidSafe);

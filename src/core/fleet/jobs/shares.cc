@@ -1,5 +1,6 @@
 #include "core/fleet/jobs/shares.h"
 
+#include <algorithm>
 #include <cstddef>
 #include <numeric>
 
@@ -57,6 +58,25 @@ std::vector<api::Command::SubmitJob> split_job(const api::Command::SubmitJob& wh
     for (const CellShare& share : cells) part.add_cells(share.cell);
   }
   return parts;
+}
+
+api::Command::ChangeJob change_for(const std::string& cell, const api::Job& job,
+                                   const api::SharedChange& shared) {
+  const auto index = static_cast<int>(std::ranges::find(job.cells(), cell) - job.cells().begin());
+  const auto own = [&](const auto& shares) { return index < shares.size() ? shares[index] : 0u; };
+  const api::JobChange& change = shared.change();
+  api::Command::ChangeJob command;
+  command.set_job(job.id());
+  *command.mutable_change() = change;
+  *command.mutable_shared() = shared;
+  // A part that is through has work again only if a host is retried, and then waits for the rest.
+  command.set_takes_turns((change.max_in_flight() > 0 && own(shared.in_flight()) == 0) ||
+                          (change.max_hosts_down() > 0 && own(shared.hosts_down()) == 0));
+  command.set_max_in_flight(
+      std::max<uint32_t>(own(shared.in_flight()), change.max_in_flight() > 0));
+  command.set_max_hosts_down(
+      std::max<uint32_t>(own(shared.hosts_down()), change.max_hosts_down() > 0));
+  return command;
 }
 
 }  // namespace ferry::fleet

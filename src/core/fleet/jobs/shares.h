@@ -31,4 +31,8 @@ struct CellShare {
 std::vector<api::Command::SubmitJob> split_job(const api::Command::SubmitJob& whole,
                                                const std::vector<CellShare>& cells);
 
+// What the change is for that one of the job's cells.
+api::Command::ChangeJob change_for(const std::string& cell, const api::Job& job,
+                                   const api::SharedChange& shared);
+
 }  // namespace ferry::fleet

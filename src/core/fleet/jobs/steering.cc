@@ -2,9 +2,11 @@
 
 #include <ranges>
 
+#include "core/fleet/jobs/fence.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/replies.h"
+#include "core/fleet/jobs/shares.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/reconciler.h"
@@ -40,6 +42,43 @@ void give_up_on(Model& model, const Host& host) {
   transition(model, host, Turn::kFail);
 }
 
+api::JobRequest changed(api::JobRequest request, const api::JobChange& change) {
+  if (change.has_max_in_flight()) request.set_max_in_flight(change.max_in_flight());
+  if (change.has_max_hosts_down()) request.set_max_hosts_down(change.max_hosts_down());
+  if (change.has_max_hosts_down_per_rack()) {
+    request.set_max_hosts_down_per_rack(change.max_hosts_down_per_rack());
+  }
+  if (change.has_max_per_host()) request.set_max_per_host(change.max_per_host());
+  if (change.has_max_per_rack()) request.set_max_per_rack(change.max_per_rack());
+  if (change.has_bandwidth_mbit()) request.set_bandwidth_mbit(change.bandwidth_mbit());
+  if (change.has_soak_s()) request.set_soak_s(change.soak_s());
+  if (change.has_patch_deadline_s()) request.set_patch_deadline_s(change.patch_deadline_s());
+  if (change.has_max_failed_hosts()) request.set_max_failed_hosts(change.max_failed_hosts());
+  if (change.has_not_before()) request.set_not_before(change.not_before());
+  if (change.has_not_after()) request.set_not_after(change.not_after());
+  return request;
+}
+
+// Takes a pause, a resumption or a change that reached the other part and not this one. A
+// controller of 0.4.0 numbers nothing, so each counts only while it is in force there.
+void catch_up(Model& model, const Job& job, const api::Job& other) {
+  const api::Job& own = job.record->view();
+  if (const api::SharedChange& last = other.last_change();
+      last.number() > own.last_change().number()) {
+    if (changed(other.request(), last.change()).SerializeAsString() ==
+        other.request().SerializeAsString()) {
+      change_job(model, job, change_for(model.leadership.cell.value, other, last));
+    }
+    *model.edit(job).mutable_view()->mutable_last_change() = last;
+  }
+  const api::Job::State wanted = other.steering() % 2 == 1 ? api::Job::paused : api::Job::running;
+  // This part may have halted since the resumption was asked for.
+  const bool would_end_a_halt = own.halted() && wanted == api::Job::running;
+  if (other.steering() > own.steering() && other.state() == wanted && !would_end_a_halt) {
+    steer_in_turn(model, job, wanted, other.steering());
+  }
+}
+
 }  // namespace
 
 Reply steer(Model& model, const Job& job, api::Job::State state) {
@@ -72,7 +111,21 @@ Reply steer(Model& model, const Job& job, api::Job::State state) {
   return show(model, job);
 }
 
+Reply steer_in_turn(Model& model, const Job& job, api::Job::State state, uint64_t number) {
+  if (number == 0) return steer(model, job, state);
+  if (number <= job.record->view().steering()) return show(model, job);
+  if (Reply reply = steer(model, job, state); reply.has_error()) return reply;
+  model.edit(job).mutable_view()->set_steering(number);
+  return show(model, job);
+}
+
 Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& command) {
+  const api::SharedChange& last = job.record->view().last_change();
+  if (command.has_shared() && command.shared().number() <= last.number()) {
+    const bool has_a_rival = command.shared().number() == last.number() &&
+                             command.shared().SerializeAsString() != last.SerializeAsString();
+    return has_a_rival ? refuse_as_overtaken() : show(model, job);
+  }
   // A job that is being cancelled still has moves in flight, which may need to be sped up.
   if (!job.active()) return refuse_in_its_state(job);
   records::Job& record = model.edit(job);
@@ -81,29 +134,16 @@ Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& co
   const api::JobChange& change = command.change();
   api::JobRequest& request = *view.mutable_request();
   const api::JobRequest before = request;
-  if (change.has_max_in_flight()) {
-    request.set_max_in_flight(change.max_in_flight());
-    record.set_max_in_flight(command.max_in_flight());
-  }
+  if (command.has_shared()) *view.mutable_last_change() = command.shared();
+  if (change.has_max_in_flight()) record.set_max_in_flight(command.max_in_flight());
   const uint32_t share =
       change.has_max_hosts_down() ? command.max_hosts_down() : share_of_hosts_down(record);
-  if (change.has_max_hosts_down()) request.set_max_hosts_down(change.max_hosts_down());
-  if (change.has_max_hosts_down_per_rack()) {
-    request.set_max_hosts_down_per_rack(change.max_hosts_down_per_rack());
-  }
+  request = changed(before, change);
   set_share_of_hosts_down(record, share);
   if (command.takes_turns()) {
     record.set_takes_turns(true);
     view.set_turn_has_passed(true);
   }
-  if (change.has_max_per_host()) request.set_max_per_host(change.max_per_host());
-  if (change.has_max_per_rack()) request.set_max_per_rack(change.max_per_rack());
-  if (change.has_bandwidth_mbit()) request.set_bandwidth_mbit(change.bandwidth_mbit());
-  if (change.has_soak_s()) request.set_soak_s(change.soak_s());
-  if (change.has_patch_deadline_s()) request.set_patch_deadline_s(change.patch_deadline_s());
-  if (change.has_max_failed_hosts()) request.set_max_failed_hosts(change.max_failed_hosts());
-  if (change.has_not_before()) request.set_not_before(change.not_before());
-  if (change.has_not_after()) request.set_not_after(change.not_after());
   // A move that was prepared under a higher ceiling must not be let go under this one.
   const auto is_lower = [](uint32_t now, uint32_t was) { return now > 0 && below(now, was); };
   const bool is_tighter = is_lower(request.max_in_flight(), before.max_in_flight()) ||
@@ -171,9 +211,19 @@ Reply abort_move(Model& model, const std::string& id) {
       return refuse(Error::conflict, "{} has handed its guest over, and can only go on", id);
     }
     withdraw_migration(model, *migration, "an operator aborted it");
-    // Cancel a job that moves just this guest, or it would try again at once.
-    const Job* job = model.job_of(*migration);
-    if (job && job->is(api::JobRequest::migrate)) set_state(model, *job, api::Job::cancelling);
+  }
+  // Cancel a job that moves just this guest, or it would try again. It may have done so already.
+  if (const Job* job = find(model.jobs(), migration->spec.job());
+      job && job->active() && job->is(api::JobRequest::migrate)) {
+    const auto has_handed_over = [&](const Migration* move) {
+      return model.job_of(*move) == job && move->status->committed;
+    };
+    if (job->record->view().vms().moved() > 0 ||
+        std::ranges::any_of(model.totals->in_flight, has_handed_over)) {
+      return refuse(Error::conflict,
+                    "{} is aborted, but its job's next try has handed the guest over", id);
+    }
+    set_state(model, *job, api::Job::cancelling);
   }
   reconcile(model);
   Reply reply;
@@ -193,7 +243,9 @@ Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews
          std::ranges::any_of(parts, &api::Job::whole_has_ended));
     if (is_over && !job.is_over()) {
       model.edit(job).mutable_view()->set_whole_has_ended(true);
-      if (news.has_whole()) announce_end(model, job, news.whole());
+      if (!news.has_whole()) return {};
+      *model.edit(job).mutable_view()->mutable_whole() = news.whole();
+      announce_end(model, job, news.whole());
     }
     return {};
   }
@@ -201,7 +253,7 @@ Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews
   job.watch.other_parts.erase(model.leadership.cell.value);
   job.watch.other_rolls_doubt = news.other_rolls_doubt();
   job.watch.news_at = model.now();
-  // This part may have missed a command. A cancellation is for good, but a pause may be ending.
+  // This part may have missed a command. A cancellation is for good.
   const auto others = job.watch.other_parts | std::views::values;
   if (std::ranges::any_of(others, is_called_off)) {
     steer(model, job, api::Job::cancelling);
@@ -213,6 +265,7 @@ Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews
     for (const Host* host : job.status->hosts) model.recheck_orders(*host);
     if (std::ranges::any_of(others, is_paused)) steer(model, job, api::Job::paused);
   }
+  for (const api::Job& other : others) catch_up(model, job, other);
   model.plan_due = true;
   return {};
 }

@@ -7,6 +7,8 @@ namespace ferry::fleet {
 
 // Pauses, resumes or cancels a job.
 api::Reply steer(Model& model, const Job& job, api::Job::State state);
+// A pause or a resumption with its number (api::Job::steering). After a later one it does nothing.
+api::Reply steer_in_turn(Model& model, const Job& job, api::Job::State state, uint64_t number);
 api::Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& command);
 api::Reply retry_host(Model& model, const Host& host);
 api::Reply skip_host(Model& model, const Host& host);

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "programs/controller/api/handlers.h"
+#include "programs/controller/api/requests.h"
 #include "wire/census.h"
 #include "wire/labels.h"
 
@@ -19,6 +20,7 @@ Result<api::EnrolRequest> parse_enrol_request(std::string_view body) {
   if (!object) return fail(object.error());
   api::EnrolRequest request;
   if (auto read = from_json(*object, request); !read) return fail(read.error());
+  if (auto filled = refuse_blanks(*object, {"selector"}); !filled) return fail(filled.error());
   if (!is_valid_name(request.hosts())) return fail("'hosts' must name a host, a rack or all");
   if (object->contains("domains") && request.domains().empty()) return fail("'domains' is empty");
   if (auto valid = wire::check_selector(request.selector()); !valid) {

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/text.h"
+#include "core/fleet/jobs/shares.h"
 #include "programs/controller/api/handlers.h"
 #include "programs/controller/api/requests.h"
 #include "programs/controller/jobs/job_parts.h"
@@ -21,6 +22,7 @@ size_t waiting_wanted(const Call& call) {
 void find_job(const CallPtr& call, OnParts on_parts) {
   Question question;
   question.set_job(call->id);
+  question.set_receipt(call->question_for({}).receipt());
   question.mutable_waiting()->set_after(call->parameter("after"));
   question.mutable_waiting()->set_limit(waiting_wanted(*call) + 1);
   call->parts.leaders.ask_for_page(question, [=](const std::vector<Answer>& answers) {
@@ -41,8 +43,9 @@ void find_job(const CallPtr& call, OnParts on_parts) {
 // Gives the command for one cell's part.
 using CommandFor = std::function<api::Command(const std::string& cell)>;
 
-void command_parts(const CallPtr& call, const std::vector<Answer>& found, const api::Job& job,
-                   const CommandFor& command_for, bool tells_missing_parts = false) {
+std::vector<Question> commands_for(const Call& call, const std::vector<Answer>& found,
+                                   const api::Job& job, const CommandFor& command_for,
+                                   bool tells_missing_parts = false) {
   std::vector<Question> commands;
   for (const Answer& answer : found) {
     // A part that has ended would refuse the command, so skip it unless the whole job has ended.
@@ -52,8 +55,27 @@ void command_parts(const CallPtr& call, const std::vector<Answer>& found, const 
             ? !tells_missing_parts || std::ranges::count(job.cells(), answer.cell()) == 0
             : has_ended(answer.jobs(0)) && !has_ended(job);
     if (is_skipped) continue;
-    commands.emplace_back(call->question_for(command_for(answer.cell()))).set_cell(answer.cell());
+    commands.emplace_back(call.question_for(command_for(answer.cell()))).set_cell(answer.cell());
   }
+  return commands;
+}
+
+// A request that one cell would refuse as late must change no other.
+void unless_overtaken(const CallPtr& call, std::vector<Question> trials,
+                      const std::function<void()>& go_on) {
+  if (trials.size() < 2) return go_on();
+  for (Question& trial : trials) {
+    trial.clear_audit();
+    trial.clear_receipt();
+    trial.mutable_command()->mutable_fence()->set_is_trial(true);
+  }
+  call->parts.leaders.ask_each(std::move(trials), [=](const std::vector<Answer>& answers) {
+    const auto late = std::ranges::find_if(answers, is_overtaken);
+    if (late == answers.end() || !call->failed(*late)) go_on();
+  });
+}
+
+void command_parts(const CallPtr& call, std::vector<Question> commands) {
   call->parts.leaders.ask_each(std::move(commands), [call](std::vector<Answer> answers) {
     std::erase_if(answers, [](const Answer& answer) {
       return answer.has_error() && answer.error().code() == api::Reply::Error::not_found;
@@ -65,18 +87,48 @@ void command_parts(const CallPtr& call, const std::vector<Answer>& found, const 
   });
 }
 
+// The first cell puts a job's changes in order, so that no two cells take different ones under one
+// number.
+void change_parts(const CallPtr& call, std::vector<Question> commands) {
+  if (commands.size() < 2) return command_parts(call, std::move(commands));
+  const Question first = commands.front();
+  commands.erase(commands.begin());
+  call->parts.leaders.ask(first.cell(), first, [call, commands](const Answer& answer) {
+    if (!is_unavailable(answer) || !call->failed(answer)) command_parts(call, commands);
+  });
+}
+
+// The parts as an earlier copy of this request left them. Its repeat must have the same number, so
+// that it reaches the cells which missed it, and undoes nothing that came after.
+std::vector<api::Job> parts_in_receipts(const std::vector<Answer>& found) {
+  std::vector<Answer> receipts;
+  for (const Answer& answer : found) receipts.push_back(answer.receipt());
+  return job_parts_in(receipts);
+}
+
+uint64_t next_steering(const std::vector<api::Job>& parts, bool pauses) {
+  const uint64_t last = std::ranges::max(parts, {}, &api::Job::steering).steering();
+  return last + ((last % 2 == 1) == pauses ? 2 : 1);
+}
+
 void steer_job(api::Command::CommandCase kind, const CallPtr& call) {
   if (!call->may_change()) return;
   const Result<api::Command> parsed = parse_command(kind, call->id, call->request.body);
   if (!parsed) return call->refuse(400, parsed.error());
-  find_job(call, [call, command = *parsed](const std::vector<Answer>& found, const api::Job& job) {
+  find_job(call, [call, command = *parsed](const std::vector<Answer>& found,
+                                           const api::Job& job) mutable {
+    const std::vector<api::Job> earlier = parts_in_receipts(found);
     // Resume no cell if any cell would refuse, or the job would run on in only some of them.
-    if (command.has_resume_job() && !job.resume_after().empty()) {
+    if (command.has_resume_job() && !job.resume_after().empty() && earlier.empty()) {
       return call->refuse(409, "job " + call->id + " would halt again, as " + job.resume_after());
     }
-    command_parts(
-        call, found, job, [&](const std::string&) { return command; },
+    command.set_steering(earlier.empty()
+                             ? next_steering(job_parts_in(found), command.has_pause_job())
+                             : std::ranges::min(earlier, {}, &api::Job::steering).steering());
+    const std::vector<Question> commands = commands_for(
+        *call, found, job, [&](const std::string&) { return command; },
         /*tells_missing_parts=*/true);
+    unless_overtaken(call, commands, [=] { command_parts(call, commands); });
   });
 }
 
@@ -145,6 +197,17 @@ void change_job(const CallPtr& call) {
   const auto change = parse_job_change(call->request.body);
   if (!change) return call->refuse(400, change.error());
   find_job(call, [=](const std::vector<Answer>& found, const api::Job& job) {
+    const auto send = [&](const api::SharedChange& shared) {
+      const auto commands = commands_for(*call, found, job, [&](const std::string& cell) {
+        api::Command command;
+        *command.mutable_change_job() = fleet::change_for(cell, job, shared);
+        return command;
+      });
+      unless_overtaken(call, commands, [=] { change_parts(call, commands); });
+    };
+    if (const std::vector<api::Job> earlier = parts_in_receipts(found); !earlier.empty()) {
+      return send(std::ranges::min(earlier, {}, number_of_changes).last_change());
+    }
     if (job.kind() != api::JobRequest::rolling &&
         (change->has_max_hosts_down() || change->has_soak_s() || change->has_patch_deadline_s() ||
          change->has_max_failed_hosts() || change->has_max_hosts_down_per_rack())) {
@@ -171,13 +234,12 @@ void change_job(const CallPtr& call) {
     if (job.cells_size() > std::ssize(parts) && job.state() != api::Job::cancelling) {
       return call->refuse(409, "job " + call->id + " can't be changed, as " + job.reason());
     }
-    const auto changes = split_change(*change, parts);
-    if (!changes) return call->refuse(422, changes.error());
-    command_parts(call, found, job, [&](const std::string& cell) {
-      api::Command command;
-      *command.mutable_change_job() = changes->at(cell);
-      return command;
-    });
+    if (lacks_a_change(job_parts_in(found))) {
+      return call->refuse(503,
+                          "the last change of job " + call->id + " has yet to reach all its cells");
+    }
+    const Result<api::SharedChange> shared = share_change(*change, parts);
+    shared ? send(*shared) : call->refuse(422, shared.error());
   });
 }
 

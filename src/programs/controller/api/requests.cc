@@ -108,6 +108,15 @@ void add_default_limits(api::JobRequest& request) {
 
 }  // namespace
 
+Result<> refuse_blanks(const json::object& object, std::initializer_list<std::string> keys) {
+  for (const std::string& key : keys) {
+    const json::value* value = object.if_contains(key);
+    if (value != nullptr && *value == "")
+      return fail("'" + key + "' is empty: fill it, or leave it out");
+  }
+  return {};
+}
+
 Result<> check_window(double not_before, double not_after) {
   if (not_after == 0 || not_after > not_before) return {};
   return fail("'not_after' must be later than 'not_before'");
@@ -137,6 +146,9 @@ Result<NewVm> parse_vm_request(std::string_view body) {
 
   if (auto read = from_json(*object, vm.request); !read) return fail(read.error());
   if (auto checked = refuse_zeros(*object, {"vcpus"}); !checked) return fail(checked.error());
+  if (auto checked = refuse_blanks(*object, {"host", "host_selector"}); !checked) {
+    return fail(checked.error());
+  }
   const api::VmRequest& request = vm.request;
   if (!is_valid_name(request.id())) return not_a_name("id");
   if (object->contains("uid") && !is_valid_name(request.uid())) return not_a_name("uid");
@@ -171,6 +183,9 @@ Result<api::JobRequest> parse_job_request(std::string_view body) {
       refuse_zeros(*object, {"max_in_flight", "max_per_host", "max_per_rack", "max_hosts_down",
                              "max_hosts_down_per_rack", "bandwidth_mbit"});
   if (!positive) return fail(positive.error());
+  const auto filled =
+      refuse_blanks(*object, {"destination", "destination_selector", "selector", "patch_level"});
+  if (!filled) return fail(filled.error());
   if (auto checked = fleet::check_whole_handover(request.whole_handover_ms()); !checked) {
     return fail(checked.error());
   }

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "core/fleet/api.pb.h"
+#include "programs/controller/api/json.h"
 
 // The API's request bodies. These check all that can be checked without knowing the fleet.
 namespace ferry::controller {
@@ -22,6 +23,8 @@ Result<api::Command> parse_command(api::Command::CommandCase kind, const std::st
                                    std::string_view body);
 
 // A job's window, in Unix seconds. A time of 0 is none.
+// An empty restriction is most likely a variable that was not set, and would restrict nothing.
+Result<> refuse_blanks(const json::object& object, std::initializer_list<std::string> keys);
 Result<> check_window(double not_before, double not_after);
 
 }  // namespace ferry::controller

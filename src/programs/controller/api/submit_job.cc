@@ -9,12 +9,14 @@
 #include "core/forecast/figures.h"
 #include "programs/controller/api/handlers.h"
 #include "programs/controller/api/requests.h"
+#include "programs/controller/api/reservation.h"
 #include "programs/controller/crypto.h"
 #include "programs/controller/jobs/job_parts.h"
 
 namespace ferry::controller {
 namespace {
 
+constexpr const char* kKeyHeader = "idempotency-key";
 constexpr size_t kLongestKey = 128;
 constexpr size_t kIdDigits = 12;
 // Long enough for an election, so that a job is seldom left with only some of its parts.
@@ -68,22 +70,30 @@ class Submission : public std::enable_shared_from_this<Submission> {
            (request.whole_handover_ms() > 0 && refuses_new_key(*call_, "whole_handover_ms"));
   }
 
+  bool is_ours(const std::vector<api::Job>& parts) const {
+    return std::ranges::all_of(parts, [this](const api::Job& part) {
+      return asks_the_same(part.has_first_request() ? part.first_request() : part.request(),
+                           whole_.request());
+    });
+  }
+
+  void refuse_key() {
+    call_->refuse(409, "this Idempotency-Key belongs to another request: " + whole_.id());
+  }
+
   void take_survey(const std::vector<Answer>& answers) {
     if (const auto away = std::ranges::find_if(answers, is_unavailable); away != answers.end()) {
       return void(call_->failed(*away));
     }
     const api::JobRequest& request = whole_.request();
     const std::vector<api::Job> accepted = job_parts_in(answers);
-    for (const api::Job& part : accepted) {
-      if (!asks_the_same(part.has_first_request() ? part.first_request() : part.request(),
-                         request)) {
-        return call_->refuse(409, "this Idempotency-Key belongs to another request: " + part.id());
-      }
-    }
+    if (!is_ours(accepted)) return refuse_key();
     if (!accepted.empty() && accepted[0].cells_size() <= std::ssize(accepted)) {
       return respond(accepted);
     }
     if (accepted.empty() && refuses_new_keys()) return;
+    may_have_rival_ =
+        accepted.empty() && answers.size() > 1 && call_->request.headers.contains(kKeyHeader);
     for (const Answer& answer : answers) {
       if (!answer.jobs().empty()) had_it_.insert(answer.cell());
     }
@@ -171,9 +181,44 @@ class Submission : public std::enable_shared_from_this<Submission> {
                               misfit->vm(), misfit->reason()));
   }
 
-  void submit() { leaders_.ask_each(parts_, then(&Submission::take_results)); }
+  void submit() {
+    if (may_have_rival_) return reserve_id();
+    leaders_.ask_each(parts_, then(&Submission::take_results));
+  }
+
+  // Another request with this key may be on its way to other cells.
+  void reserve_id() {
+    Reservation::make(call_->parts, "job:" + whole_.id(),
+                      sha256(whole_.request().SerializeAsString()),
+                      [this, self = shared_from_this()](const Result<Reservation>& made) {
+                        if (!made) return call_->refuse(503, made.error());
+                        reservation_ = *made;
+                        Question question;
+                        question.set_job(whole_.id());
+                        leaders_.ask_all(question, then(&Submission::take_rivals));
+                      });
+  }
+
+  void take_rivals(const std::vector<Answer>& answers) {
+    const bool is_taken = !is_ours(job_parts_in(answers));
+    may_have_rival_ = is_taken || (reservation_ && reservation_->has_rival()) ||
+                      std::ranges::any_of(answers, &Answer::has_error);
+    if (!may_have_rival_) return submit();
+    release_id();
+    if (is_taken) return refuse_key();
+    if (!call_->failed(answers))
+      call_->refuse(503, "another request is using this Idempotency-Key");
+  }
+
+  void release_id() {
+    if (reservation_) reservation_->release(call_->parts, Reservation::Scope::kOwn, [] {});
+    reservation_.reset();
+  }
 
   void take_results(const std::vector<Answer>& answers) {
+    // A part may still be accepted, so its id stays reserved until housekeeping clears it.
+    if (std::ranges::any_of(answers, is_unavailable)) reservation_.reset();
+    release_id();
     if (const auto no = std::ranges::find_if(answers, is_refusal); no != answers.end()) {
       // A cell whose answer was lost may have its part too.
       std::set<std::string> cells = had_it_;
@@ -229,6 +274,8 @@ class Submission : public std::enable_shared_from_this<Submission> {
   const api::Command::SubmitJob whole_;
   const Time give_up_at_ = now() + kRetryTime;
   std::vector<Question> parts_;
+  bool may_have_rival_ = false;
+  std::optional<Reservation> reservation_;
   std::set<std::string> had_it_;  // cells that took their part from an earlier request
 };
 
@@ -242,7 +289,7 @@ void submit_job(const CallPtr& call) {
 
   // The id follows from the key, so any controller recognises a repeat without keeping a table.
   std::string key = std::to_string(random_number());
-  const auto given = call->request.headers.find("idempotency-key");
+  const auto given = call->request.headers.find(kKeyHeader);
   if (given != call->request.headers.end() && !dry_run) key = given->second;
   if (key.empty() || key.size() > kLongestKey) {
     return call->refuse(400, fmt::format("an Idempotency-Key has 1 to {} bytes", kLongestKey));

@@ -209,7 +209,8 @@ bool is_overtaken(const Answer& answer) {
 }
 
 bool has_subject(const Answer& answer) {
-  return answer.hosts_size() + answer.vms_size() + answer.migrations_size() > 0;
+  return answer.hosts_size() + answer.vms_size() + answer.migrations_size() > 0 ||
+         answer.has_receipt();
 }
 
 // In a new fleet, a host that was never heard has yet to start. Only another host can show whether

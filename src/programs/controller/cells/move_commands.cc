@@ -5,6 +5,11 @@ namespace {
 
 constexpr Duration kInterval = 50ms;
 
+// Two cells may use one name.
+std::string guest_of(const HostCommand::Target& target) {
+  return target.cell.value + "/" + target.vm;
+}
+
 }  // namespace
 
 MoveCommands::MoveCommands(const Services& services, net::EventLoop& loop,
@@ -13,12 +18,17 @@ MoveCommands::MoveCommands(const Services& services, net::EventLoop& loop,
 
 void MoveCommands::run(HostCommand& command, HostCommand::Target target, Done done,
                        std::function<bool()> is_wanted) {
-  const std::string guest = target.cell.value + "/" + target.vm;  // two cells may use one name
+  const std::string guest = guest_of(target);
   std::deque<Run>& runs = runs_[guest];
   runs.push_back({&command, std::move(target), std::move(done), std::move(is_wanted)});
   if (runs.size() > 1) return;
   idle_.push_back(guest);
   timer_.after(0s, [this] { advance(); });
+}
+
+void MoveCommands::when_idle(const HostCommand::Target& target, std::function<void()> then) {
+  if (!runs_.contains(guest_of(target))) return then();
+  waiting_.emplace(guest_of(target), std::move(then));
 }
 
 // Other controllers honour a lock only for as long as a run may take, so a run that has its lock
@@ -61,6 +71,7 @@ void MoveCommands::finish(const std::string& guest) {
   std::deque<Run>& runs = runs_.at(guest);
   runs.pop_front();
   runs.empty() ? void(runs_.erase(guest)) : idle_.push_back(guest);
+  while (!runs_.contains(guest) && waiting_.contains(guest)) waiting_.extract(guest).mapped()();
   advance();
 }
 

@@ -24,6 +24,8 @@ class MoveCommands : public std::enable_shared_from_this<MoveCommands> {
   // If `is_wanted` is false when its turn comes, the run is dropped, and has no result.
   void run(HostCommand& command, HostCommand::Target target, Done done,
            std::function<bool()> is_wanted = {});
+  // Calls `then` once none of that guest's commands runs or waits.
+  void when_idle(const HostCommand::Target& target, std::function<void()> then);
 
  private:
   struct Run {
@@ -41,7 +43,8 @@ class MoveCommands : public std::enable_shared_from_this<MoveCommands> {
   net::EventLoop& loop_;
   const std::function<bool()> may_act_;
   net::Timer timer_{loop_};
-  std::map<std::string, std::deque<Run>> runs_;  // by guest
+  std::map<std::string, std::deque<Run>> runs_;                // by guest
+  std::multimap<std::string, std::function<void()>> waiting_;  // likewise
   std::deque<std::string> idle_;  // the guests whose first run neither goes on nor awaits its lock
 };
 

@@ -28,7 +28,8 @@ struct Leadership {
   std::vector<std::string> controllers;  // those alive
   std::map<std::string, Heartbeat> heartbeats;  // theirs
   std::vector<std::string> dead;
-  std::set<std::string> unheard;  // taken to be alive, only because we have just started
+  std::set<std::string> commands;  // the flags of those that any of them has, alive or dead
+  std::set<std::string> unheard;   // taken to be alive, only because we have just started
   Time lease_end = Time::min();
 
   // The first live controller does what is done once for the whole fleet.

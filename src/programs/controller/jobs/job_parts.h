@@ -13,9 +13,10 @@
 namespace ferry::controller {
 
 bool has_ended(const api::Job& job);
+inline uint64_t number_of_changes(const api::Job& part) { return part.last_change().number(); }
 
 // Joins a job's parts. Gives nothing if a part is missing and the others have ended: such a job was
-// never wholly accepted, or is being forgotten, and must not be shown as completed. One that was
+// never wholly accepted, and must not be shown as completed. One that was
 // cancelled is shown.
 std::optional<api::Job> join_job(const std::vector<api::Job>& parts);
 // The same for the parts of many jobs.
@@ -26,9 +27,11 @@ bool page_waiting(api::Job& job, const fleet::Query& page);
 
 api::Plan join_plans(const std::vector<api::Plan>& parts);
 
-// The change for each cell's part, with its shares of any new ceilings. Fails if a ceiling is lower
-// than the number of cells that are at work.
-Result<std::map<std::string, api::Command::ChangeJob>> split_change(
-    const api::JobChange& change, const std::map<std::string, api::Job>& parts);
+// The job's next change, with each cell's shares of any new ceilings. Fails if a ceiling is lower
+// than the number of cells that are at work. This and the next need at least one part.
+Result<api::SharedChange> share_change(const api::JobChange& change,
+                                       const std::map<std::string, api::Job>& parts);
+// Whether the last change has yet to reach some part.
+bool lacks_a_change(const std::vector<api::Job>& parts);
 
 }  // namespace ferry::controller

@@ -64,5 +64,16 @@ TEST(JoinJob, NeverCompletesWithAPartMissing) {
   EXPECT_FALSE(join_job({part(api::Job::completed, 1)}));
 }
 
+TEST(JoinJob, IsUnchangedWhenACellForgetsItsPart) {
+  for (const api::Job::State state : {api::Job::failed, api::Job::cancelled}) {
+    api::Job last = part(state, 0);
+    *last.mutable_whole() = *join_job({last, part(state, 1)});
+    const auto job = join_job({last});
+    ASSERT_TRUE(job);
+    EXPECT_EQ(job->state(), state);
+    EXPECT_EQ(job->vms().moved(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace ferry::controller

@@ -1,0 +1,13 @@
+# controller-leader-without-a-move-command-skips-it: a new leader ignored the commands around moves
+
+**Fixed.** Found by an independent check of clients' records, by a model.
+
+**How it shows.** Only one controller had them. The next leader moved a guest that the command vetoed, and erased an after-move command that was owed.
+
+**Cause.** A leader went by its own flags alone.
+
+**Fix.** A leader that lacks such a command holds its jobs while another controller has it, and keeps what is owed. A dead controller counts until it is retired, since its death is what causes the election.
+
+**Tests.** `leader_without_a_move_command_skips_it`, in two forms.
+
+**Cost.** Jobs wait while these commands are being added to the controllers, or taken from them.
