@@ -26,7 +26,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (474)
+## Fixed (484)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -126,12 +126,14 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-dashboard-repeats-an-overtaken-request](api-dashboard-repeats-an-overtaken-request.md) | the dashboard sent a late request again, and so undid a later Pause |
 | [api-dashboard-shows-an-old-safe](api-dashboard-shows-an-old-safe.md) | the dashboard kept "Safe to reboot: yes" through errors, and showed partial lists as whole |
 | [api-doctor-fails-beside-a-dead-controller](api-doctor-fails-beside-a-dead-controller.md) | with the example health command, one dead controller failed every patched host |
+| [api-empty-restriction-restricts-nothing](api-empty-restriction-restricts-nothing.md) | an empty destination or selector was taken for none |
 | [api-enrol-leaves-hosts-out](api-enrol-leaves-hosts-out.md) | `ferry enrol` exited with 0 though it could not see a host's domains |
 | [api-exit-4-after-a-change](api-exit-4-after-a-change.md) | `ferry` exited with 4, "nothing changed", from commands that had changed something |
 | [api-job-shows-a-mode-it-lacks](api-job-shows-a-mode-it-lacks.md) | a job that named no mode was shown as post-copy, and moved by hybrid |
 | [api-key-accepts-another-mode](api-key-accepts-another-mode.md) | a job's key was accepted for a request with another mode |
 | [api-list-leaves-out-an-unheard-host](api-list-leaves-out-an-unheard-host.md) | `GET /v1/hosts?selector=` said nothing of a host whose labels were not known |
 | [api-older-leader-overlooks-a-uid](api-older-leader-overlooks-a-uid.md) | a leader of 0.4.0 overlooked the uid of a VM that was to start again |
+| [api-one-key-starts-two-jobs](api-one-key-starts-two-jobs.md) | two requests with one key both started |
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
 | [api-repeat-undoes-a-later-request](api-repeat-undoes-a-later-request.md) | a command whose answer was lost was carried out twice |
 | [api-selector-leaves-out-a-host](api-selector-leaves-out-a-host.md) | `ferry host cordon --selector` left out a host whose labels were not known, and exited with 0 |
@@ -145,6 +147,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-dropped-move-calls-a-running-guest-lost](cells-dropped-move-calls-a-running-guest-lost.md) | after a restore, a guest that ran on a silent host was called lost |
 | [cells-dropped-move-has-no-after-command](cells-dropped-move-has-no-after-command.md) | a restored move was dropped with no after-move command |
 | [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
+| [cells-forget-a-job-one-by-one](cells-forget-a-job-one-by-one.md) | an old job changed, or got 404, as its cells forgot it |
 | [cells-host-heard-before-its-record](cells-host-heard-before-its-record.md) | a host that changed its cell could be heard before its record was taken over |
 | [cells-merged-cell-loses-a-cordon](cells-merged-cell-loses-a-cordon.md) | a cordon was lost if it was given while its cell was being merged into another |
 | [cells-old-death-returns](cells-old-death-returns.md) | a host that was given back to a cell got its old death back, and its running guest was called lost |
@@ -175,6 +178,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
 | [config-check-passes-a-bad-file](config-check-passes-a-bad-file.md) | `ferry-check-config` passed files that stop a program |
 | [config-toml-is-read-as-ini](config-toml-is-read-as-ini.md) | a `#` inside quotes cut a command short, and the rest was run |
+| [controller-after-move-command-is-overtaken](controller-after-move-command-is-overtaken.md) | a guest's later moves overtook its after-move command |
+| [controller-leader-without-a-move-command-skips-it](controller-leader-without-a-move-command-skips-it.md) | a new leader ignored the commands around moves |
 | [controller-memory-grows](controller-memory-grows.md) | a controller's memory was still growing after half an hour of chaos |
 | [controller-misses-an-install](controller-misses-an-install.md) | a controller with old files kept a removed token and brought a retired authority back, and nothing said so |
 | [controller-old-store-forgets-a-patch](controller-old-store-forgets-a-patch.md) | a host was opened in mid-patch after its store had gone back |
@@ -221,6 +226,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [hosts-safe-without-its-mark](hosts-safe-without-its-mark.md) | a host was called safe to reboot, and booted open |
 | [hosts-unknown-domain-is-safe](hosts-unknown-domain-is-safe.md) | a host that ran a domain unknown to Ferry was safe to reboot, and was patched first |
 | [image-that-never-ran-is-kept](image-that-never-ran-is-kept.md) | a host kept a useless copy of a guest that had died on its source, and could not be evacuated |
+| [jobs-abort-between-two-tries-stops-nothing](jobs-abort-between-two-tries-stops-nothing.md) | an abort succeeded, and its job then moved the guest |
 | [jobs-any-job-clears-a-failure](jobs-any-job-clears-a-failure.md) | any later job cleared the alert of a failed roll |
 | [jobs-arrival-is-not-counted](jobs-arrival-is-not-counted.md) | a guest that had just arrived took no room, and kept no twin away |
 | [jobs-busy-hosts-are-aborted](jobs-busy-hosts-are-aborted.md) | the moves to a busy host were aborted, and begun again, without end |
@@ -259,6 +265,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-old-roll-opens-a-host](jobs-old-roll-opens-a-host.md) | a roll on an old store opened a host that an evacuation had closed since |
 | [jobs-one-reading-clears-a-slow-host](jobs-one-reading-clears-a-slow-host.md) | one high reading cleared a slow patched host |
 | [jobs-orphan-of-an-aborted-move](jobs-orphan-of-an-aborted-move.md) | an evacuation failed because its host kept an image that nobody needed |
+| [jobs-part-that-gave-up-raises-no-concern](jobs-part-that-gave-up-raises-no-concern.md) | nothing said that a job had given up in one cell |
 | [jobs-patch-blamed-for-the-rack](jobs-patch-blamed-for-the-rack.md) | a roll blamed its patch for a flapping switch, and for a loss on a host that it had not touched |
 | [jobs-rack-selector](jobs-rack-selector.md) | `--selector rack=r0` left out a host that the hosts file has in r0 |
 | [jobs-refused-for-a-domain-that-has-left](jobs-refused-for-a-domain-that-has-left.md) | a job was judged by a census that was older than the operator's last `virsh` command |
@@ -289,6 +296,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-uncordon-in-an-evacuation](jobs-uncordon-in-an-evacuation.md) | an uncordon succeeded, and its host stayed closed |
 | [jobs-unlisted-canary](jobs-unlisted-canary.md) | a roll went on if its dead canary was taken out of the hosts file |
 | [jobs-upgrade-tolerates-failures](jobs-upgrade-tolerates-failures.md) | a roll that 0.2 had begun went on past failed patches |
+| [jobs-word-reaches-only-one-cell](jobs-word-reaches-only-one-cell.md) | a job's cells could disagree for ever about a pause or a change |
 | [keys-added-controller-gets-a-signing-key](keys-added-controller-gets-a-signing-key.md) | a controller that was added during a rotation could renew a thief |
 | [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
 | [keys-empty-list](keys-empty-list.md) | an empty `revoked.txt` let every revoked key in |
@@ -432,6 +440,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-never-canary-guest-goes-to-a-canary](rolls-never-canary-guest-goes-to-a-canary.md) | a guest with `never_canary` was the first on an unproven patch |
 | [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
 | [rolls-other-moves-restart-an-empty-canarys-soak](rolls-other-moves-restart-an-empty-canarys-soak.md) | any move in the cell started an empty canary's soak again |
+| [rolls-paused-roll-fails-a-waiting-host](rolls-paused-roll-fails-a-waiting-host.md) | a pause used up a host's patch deadline |
 | [rolls-plan-counts-a-notice-twice](rolls-plan-counts-a-notice-twice.md) | `ferry plan` counted a notice once for each cell |
 | [rolls-restored-roll-skips-its-soaks](rolls-restored-roll-skips-its-soaks.md) | a restored roll soaked no host that was patched after its backup |
 | [rolls-roll-fails-for-the-room-of-a-discarded-canary](rolls-roll-fails-for-the-room-of-a-discarded-canary.md) | a roll failed for want of room while its first canary stood empty |
@@ -440,6 +449,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-room-is-held-for-a-guest-that-keeps-its-spread](rolls-room-is-held-for-a-guest-that-keeps-its-spread.md) | room was kept for ever for a guest that could not use it |
 | [rolls-room-is-made-on-bad-firmware](rolls-room-is-made-on-bad-firmware.md) | a guest stepped aside to a patch that had killed a guest |
 | [rolls-short-switch-outage-halts-a-roll](rolls-short-switch-outage-halts-a-roll.md) | an outage of a switch of about 3 s halted a good roll |
+| [rolls-stopped-roll-offers-hosts](rolls-stopped-roll-offers-hosts.md) | a roll that had stopped still called hosts safe to patch |
 | [rolls-veto-stops-the-making-of-room](rolls-veto-stops-the-making-of-room.md) | a veto or a notice kept a job from making room for other hosts |
 | [rotation-renews-the-thief](rotation-renews-the-thief.md) | the recipe for a stolen signing key gave the thief a new certificate |
 | [short-destination-kills-a-resident](short-destination-kills-a-resident.md) | a move to a host that was short of memory killed its agent again and again, and at times a guest |

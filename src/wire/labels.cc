@@ -64,6 +64,11 @@ Result<> check_labels(const Labels& labels) {
 }
 
 Result<Labels> change_labels(const Labels& old, const Labels& set, const Labels& remove) {
+  for (const std::string& key : remove) {
+    if (key.empty() || key.find('=') != std::string::npos) {
+      return fail("a label is removed by its key alone, and not by '" + key + "'");
+    }
+  }
   Labels labels = set;
   for (const std::string& label : old) {
     const std::string_view key = parse_term(label).key;

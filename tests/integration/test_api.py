@@ -109,7 +109,7 @@ def test_a_bad_request_is_explained_and_changes_nothing(api, method, path, body,
 
 def test_no_route_takes_a_value_that_means_nothing(api):
     nonsense = {
-        "integer": [-2, 2**64, 1.5, "1", None],
+        "integer": [-(2**40), 2**64, 1.5, "1", None],
         "number": [-1, 1e300, "2099-02-30", None],
         "boolean": [1, "true", None],
         "string": [True, ["a"], None, ""],
@@ -140,7 +140,7 @@ def test_no_route_takes_a_value_that_means_nothing(api):
                 tried += 1
                 if (status := api.call(method, path, body | mistake)[0]) != 400:
                     taken.append((path, mistake, status))
-    assert taken == [] and tried > 300
+    assert not taken and tried > 300, str(taken)
     assert everything(api) == before
 
 

@@ -148,15 +148,16 @@ def test_the_doctor_finds_a_foreign_certificate_and_a_silent_controller(fleet):
 def flags_with_values(*command):
     """Those of the command and of all below it, with what their help calls each value."""
     options, _, below = ferry(*command, "--help").stdout.partition("Subcommands:")
+    required = re.findall(r"^  (--[\w-]+) .*REQUIRED", options, re.M)
     for flag, kind in re.findall(r"^  (?:-\w,)?(--[\w-]+) ([A-Z]+)", options, re.M):
-        yield command, flag, kind
+        yield (*command, *(f"{other}=1" for other in required if other != flag)), flag, kind
     for name in re.findall(r"^  (\w[\w-]*)", below, re.M):
         yield from flags_with_values(*command, name)
 
 
 def test_no_flag_takes_a_value_that_means_nothing(tmp_path):
-    numbers = ["-2", "nan", "1x"]
-    nonsense = {"N": [*numbers, "9" * 30], "SECONDS": numbers, "TIME": ["2099-02-30T00:00:00Z"]}
+    numbers = ["-9999999999", "nan", "1x", "9" * 30]
+    nonsense = {"N": numbers, "SECONDS": numbers, "TIME": ["2099-02-30T00:00:00Z"]}
     flags, taken = list(flags_with_values()), []
     for command, flag, kind in flags:
         for value in ["", *nonsense.get(kind, [])]:
@@ -167,4 +168,4 @@ def test_no_flag_takes_a_value_that_means_nothing(tmp_path):
             )
             if not any(done.returncode == 2 and flag in done.stderr for done in attempts):
                 taken.append((*command, flag, value))
-    assert taken == [] and len(flags) > 100
+    assert not taken and len(flags) > 100, str(taken)

@@ -9,6 +9,7 @@ namespace {
 class Steering : public ::testing::Test {
  protected:
   Steering() {
+    for (const char* name : {"a", "b", "c"}) rig.create(name, "r0h0", 256);
     rig.command(
         "submit_job { id: 'job' cells: 'other' cells: 'cell' request { hosts: 'r0h0' not_before: "
         "1e11 } }");
@@ -49,7 +50,6 @@ TEST_F(Steering, NewsOfAResumptionEndsNoHalt) {
 }
 
 TEST_F(Steering, APartLearnsOfAChangeThatItMissedAndKeepsToItsShare) {
-  for (const char* name : {"a", "b", "c"}) rig.create(name, "r0h0", 256);
   hear(
       "request { max_in_flight: 4 } last_change { number: 1 change { not_before: 0 max_in_flight: "
       "4 } in_flight: 3 in_flight: 1 }");

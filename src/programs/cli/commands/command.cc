@@ -104,8 +104,10 @@ void confirm(const std::string& warning, const std::string& name) {
 CLI::Validator at_least(double least) {
   const auto check = [least](const std::string& given) {
     double value = 0;
-    if (CLI::detail::lexical_cast(given, value) && value >= least) return std::string();
-    return fmt::format("'{}' is not a number of at least {}", given, least);
+    if (!CLI::detail::lexical_cast(given, value) || !(value >= least)) {
+      return fmt::format("'{}' is not a number of at least {}", given, least);
+    }
+    return value <= UINT32_MAX ? std::string() : fmt::format("'{}' is too large", given);
   };
   return CLI::Validator(check, "");
 }

@@ -103,7 +103,7 @@ void add_job_commands(Command& program) {
   for (const std::string name :
        {"--max-in-flight", "--max-per-host", "--max-per-rack", "--max-hosts-down",
         "--max-hosts-down-per-rack", "--soak-s", "--patch-deadline-s", "--max-failed-hosts"}) {
-    change.add<int64_t>(name + " N", "As when it was submitted");
+    change.add_count(name, "As when it was submitted", name == "--max-failed-hosts" ? -1 : 0);
   }
   change.add_count("--bandwidth-mbit", "Also for the moves in flight", 0);
   change.add_time("--not-before", "Start nothing before then");

@@ -183,8 +183,8 @@ Result<api::JobRequest> parse_job_request(std::string_view body) {
       refuse_zeros(*object, {"max_in_flight", "max_per_host", "max_per_rack", "max_hosts_down",
                              "max_hosts_down_per_rack", "bandwidth_mbit"});
   if (!positive) return fail(positive.error());
-  const auto filled =
-      refuse_blanks(*object, {"destination", "destination_selector", "selector", "patch_level"});
+  const auto filled = refuse_blanks(
+      *object, {"vm", "destination", "destination_selector", "selector", "patch_level"});
   if (!filled) return fail(filled.error());
   if (auto checked = fleet::check_whole_handover(request.whole_handover_ms()); !checked) {
     return fail(checked.error());
@@ -231,6 +231,7 @@ Result<api::Command> parse_command(api::Command::CommandCase kind, const std::st
   if (!object->emplace(key, subject).second) return fail("unknown key '" + key + "'");
   const auto read = from_json(*object, *command.GetReflection()->MutableMessage(&command, field));
   if (!read) return fail(read.error());
+  if (auto filled = refuse_blanks(*object, {"host"}); !filled) return fail(filled.error());
   const std::string& reason = command.cordon_host().reason();
   if (reason.size() > kLongestReason ||
       std::ranges::any_of(reason, [](uint8_t c) { return c < ' '; })) {

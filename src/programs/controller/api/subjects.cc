@@ -126,6 +126,9 @@ void show_subject(const CallPtr& call) {
 Handler order(api::Command::CommandCase kind, int status, Role needed) {
   return [=](const CallPtr& call) {
     if (!call->may_change(needed)) return;
+    if (const auto sound = parse_command(kind, call->id, call->request.body); !sound) {
+      return call->refuse(400, sound.error());
+    }
     find_subject(call, [=](const Answer& found) { give_order(call, found, kind, status); });
   };
 }
