@@ -26,7 +26,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (484)
+## Fixed (485)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -307,6 +307,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-not-durable](keys-not-durable.md) | `ferry init` and `ferry keys` succeeded before their keys were on the disk |
 | [keys-only-controller-is-replaced](keys-only-controller-is-replaced.md) | a controller that replaced the only one during a rotation got a signing key |
 | [keys-revoked-host-is-still-heard](keys-revoked-host-is-still-heard.md) | a host's reports were believed for up to a second after its key was revoked |
+| [keys-withdrawal-reaches-one-controller](keys-withdrawal-reaches-one-controller.md) | a revoked key or a removed token still worked at a controller with an older file |
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-autostart-gaps](libvirt-autostart-gaps.md) | `virsh autostart --disable` is confirmed beside Ferry's undefine or define, and is lost |
 | [libvirt-autostart-is-lost](libvirt-autostart-is-lost.md) | a domain loses its autostart in a move, even in one that is aborted |

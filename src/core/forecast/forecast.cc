@@ -33,7 +33,11 @@ Result<> check(const Inventory& inventory) {
   }
   if (auto valid = fleet::check_rules(inventory.rules()); !valid) return valid;
   if (auto valid = fleet::check_whole_handover(inventory.whole_handover_ms()); !valid) return valid;
-  std::vector values{inventory.patch_s(), inventory.window_hours(), inventory.flap_s(),
+  if (inventory.runs() > 10'000 || inventory.spare_hosts() > 10'000) {
+    return fail("runs and spare_hosts are at most 10,000");
+  }
+  std::vector values{static_cast<double>(inventory.soak_s()), inventory.patch_s(),
+                     inventory.window_hours(), inventory.flap_s(),
                      inventory.flap_percent_per_hour()};
   for (const auto& reboots : inventory.switch_reboots()) {
     values.insert(values.end(), {reboots.per_hour(), reboots.for_s()});

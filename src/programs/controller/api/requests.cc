@@ -88,7 +88,7 @@ Result<> check_limits(const json::object& object, const api::JobRequest& request
 
 Result<> take_domain(const std::string& xml, api::VmRequest& request) {
   const Result<wire::VmSpec> outline = wire::outline_domain(xml);
-  if (!outline) return fail(outline.error());
+  if (!outline) return fail(wire::plain_text(outline.error()));  // it may quote the XML
   request.set_memory_mib(outline->pages() * kPageBytes / kMiB);
   request.set_vcpus(outline->vcpus());
   *request.mutable_machine() = outline->machine();
@@ -233,9 +233,8 @@ Result<api::Command> parse_command(api::Command::CommandCase kind, const std::st
   if (!read) return fail(read.error());
   if (auto filled = refuse_blanks(*object, {"host"}); !filled) return fail(filled.error());
   const std::string& reason = command.cordon_host().reason();
-  if (reason.size() > kLongestReason ||
-      std::ranges::any_of(reason, [](uint8_t c) { return c < ' '; })) {
-    return fail("'reason' must be one line of at most 200 bytes");
+  if (reason.size() > kLongestReason || !check_plain("reason", reason)) {
+    return fail("'reason' must be one printable line of at most 200 bytes");
   }
   return command;
 }

@@ -47,9 +47,8 @@ class HostKeys {
   HostKeys(std::string controller, OwnConcerns& concerns)
       : controller_(std::move(controller)), concerns_(concerns) {}
 
-  // Each of these changes nothing if it fails, and does not depend on the other's success. `list`
-  // may be empty, for no list. Call them on one thread.
-  Result<> load_revoked(const std::filesystem::path& list);
+  void set_revoked(std::set<std::string> keys);
+  // It changes nothing if it fails.
   Result<> load_certificates(const std::filesystem::path& tls_dir);
 
   // Fails if the key is revoked.
@@ -70,8 +69,8 @@ class HostKeys {
 
   const std::string controller_;
   OwnConcerns& concerns_;
-  std::set<std::string> revoked_;  // the last good list; only the loading thread uses it
   mutable Mutex mutex_;
+  std::set<std::string> revoked_ FERRY_GUARDED_BY(mutex_);
   std::shared_ptr<const Files> files_ FERRY_GUARDED_BY(mutex_);
   std::map<std::string, Member> members_ FERRY_GUARDED_BY(mutex_);
 };

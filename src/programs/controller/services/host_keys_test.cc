@@ -32,8 +32,7 @@ TEST_F(HostKeysTest, TheFirstReportAfterARevocationIsRefused) {
 
   HostKeys::Session session{"h0", authority.issue({"host:h0", {}, false, lifetime})};
   ASSERT_TRUE(keys.check_session(session));
-  write("revoked.txt", session.key);
-  ASSERT_TRUE(keys.load_revoked(folder / "revoked.txt"));
+  keys.set_revoked({session.key});
   EXPECT_FALSE(keys.check_session(session));
 }
 
