@@ -69,7 +69,8 @@ void Withdrawals::exchange(const Leadership& leadership, const std::string& own_
 }
 
 void Withdrawals::forget_the_dead() {
-  std::erase_if(others_, [&alive = alive_](const auto& one) { return !alive.contains(one.first); });
+  const std::set<std::string>& alive = alive_;
+  std::erase_if(others_, [&](const auto& one) { return !alive.contains(one.first); });
   apply();
 }
 
