@@ -86,7 +86,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
       summary: One host
-      description: "It is called safe to reboot only if it has said so since this request came, which may take 3.5 s to find out. Reboot on this answer alone: any other shows what was last heard, which may be of the boot before."
+      description: "It is called safe to reboot only if it has said so since this request came, which may take 3.5 s to find out. Reboot on this answer alone. A list asks only the hosts that are `patching`, and calls none of those safe that has not answered in half a second."
       responses: &host
         "200": {description: The host, content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -420,6 +420,7 @@ components:
       properties:
         next: {type: string, description: Present if there is more; pass it as `after`}
         unavailable_cells: {type: array, items: {type: string}}
+        unheard_hosts: {type: array, items: {type: string}, description: "In a list of guests or moves: hosts that have not been heard since the store was made or restored, so that the list may lack theirs. Every page has them all"}
         undecided_hosts: {type: array, items: {type: string}, description: "Hosts that `selector` leaves out only because they have never been heard, so that their labels are not known. Every page has them all"}
     Counts: {type: object, description: "`total`, and a count for each state that occurs", additionalProperties: {type: integer}}
     Status:
@@ -543,6 +544,7 @@ components:
             moves: {type: integer}
             failed_moves: {type: integer, description: Aborted or lost}
             stall_s: {type: number}
+            unmeasured_stall_s: {type: integer, description: "How much longer it may have stalled, in moves whose destinations have not given their last figures"}
             from: {type: string}
             to: {type: string}
             ended_at: {type: number}
@@ -619,6 +621,7 @@ components:
         why_not_hybrid: {type: string, description: "Why a move that named no mode is pure post-copy, though the default is hybrid"}
         state: {type: string, enum: [queued, preparing, handover, postcopy, paused, reconciling, completed, aborted, lost, ran_twice], description: "`ran_twice`: the guest has arrived whole, but something also resumed it on its source. A move that is `completed` changes to this if its source says so later"}
         presumed_lost: {type: boolean}
+        source_unheard: {type: boolean, description: "It is `completed` on its destination's word alone, so it may yet change to `ran_twice`"}
         reason: {type: string, description: "Why it ended or waits, or that `state` may be out of date because its source can't be heard"}
         cause: {type: string, description: "The code of that reason, if it has one. causes.md lists them"}
         started_at: {type: number}
@@ -631,18 +634,19 @@ components:
         forwarder: {type: string, description: "The third host that its pages go through, round a cut between its own two"}
         stuck_for_s: {type: number, description: 0 unless it has made no progress for 3 s}
         likely_cause: {type: string, description: Why it is stuck}
-        figures_age_s: {type: number, description: "0 while the destination, which measures the stall and the pages, can be heard; otherwise how old those figures are"}
+        figures_age_s: {type: number, description: "0 while the destination, which measures the stall and the pages, can be heard; otherwise how old those figures are. It is 0 once the move has ended"}
         blocked_vcpus: {type: integer, description: Absent while the figures are old}
         stall_s: {type: number, description: "The blackout, and the waits for pages averaged over the vCPUs, as last measured"}
-        stall_at_most_s: {type: number, description: "`stall_s`, and all the time since in which the guest may have been blocked"}
-        stale_frames: {type: integer}
+        stall_at_most_s: {type: number, description: "`stall_s`, and all the time since in which the guest may have been blocked. After the move's end, that time counts until the destination has given its last figure"}
+        stale_frames: {type: integer, description: Frames of an older epoch that its two ends have rejected}
         bandwidth_mbit: {type: integer, description: The cap in force; 0 is none}
         bytes_total: {type: integer, description: An estimate of the non-zero bytes}
-        bytes_done: {type: integer}
-        pages_missing: {type: integer, description: "Absent if it is lost, and its destination could not tell"}
+        bytes_done: {type: integer, description: Absent while a new leader has no figure from the destination}
+        pages_missing: {type: integer, description: Absent if the destination has not told it}
         page_map: {type: array, items: {type: integer}, description: "The image in up to 128 parts, each 0 to 255 held"}
         missing_ranges: {type: array, items: {type: integer}, description: "If lost: first page, count, first page, count, ..."}
         timeline: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        timeline_may_lag: {type: boolean, description: "The store did not answer in time, so the latest events may be missing"}
 
     JobRequest:
       type: object
@@ -767,6 +771,8 @@ components:
         time_left_s: {type: number, description: "By its speed of late; absent while it is not advancing"}
         stall_s: {type: number, description: Summed over its migrations so far}
         stall_at_most_s: {type: number, description: Likewise}
+        vms_in_report: {type: integer, description: "The guests for which one of its moves has ended, whether or not they still exist"}
+        was_restored: {type: boolean, description: "The store was restored while it ran, so its figures lack what it had done since the backup"}
         waiting: {$ref: "#/components/schemas/Waiting"}
         next: {type: string, description: Present if more guests wait; pass it as `after`}
     Sample:

@@ -6,7 +6,7 @@
 
 **Cause.** An ended move was stored again only if its stall or its missing ranges changed.
 
-**Fix.** It is also stored when its epoch, its pauses, its rejected frames or its whole handover change. The count is still the larger of the two ends' counts.
+**Fix.** It is also stored when its epoch, its pauses, its rejected frames or its whole handover change.
 
 **Test.** `election_forgets_rejected_frames` in tests/bugs.
 

@@ -3,7 +3,7 @@
 Promise: P43, rebooting a host that is called safe kills nothing; runbook.md, "The one rule".
 
 Scene: a roll waits for its host to be patched by hand. The host goes down without a word, and an operator asks whether it is safe. It comes back, the roll opens it
-and it takes a guest, and only then does the asker reboot it. With `cli`, the asker uses `ferry host safe-to-reboot`.
+and it takes a guest, and only then does the asker reboot it. With `cli`, the asker uses `ferry host safe-to-reboot`, and with `list`, the list of hosts.
 
 Cause: the leader answered from the host's last report, for as long as the silence was under its limit of 3 s.
 """
@@ -20,6 +20,8 @@ def check():
     power_on = machine.power_off()
     if "cli" in sys.argv:
         is_safe = fleet.ferry("host safe-to-reboot r0h0").returncode == 0
+    elif "list" in sys.argv:
+        is_safe = any(one["safe_to_reboot"] for one in fleet.get("hosts")["items"])
     else:
         is_safe = host()["safe_to_reboot"]
     power_on()

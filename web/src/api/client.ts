@@ -100,6 +100,7 @@ export async function getAll<Item>(path: string, query: Record<string, string> =
     const page = await get<Page<Item>>(`${path}?${parameters}`);
     items.push(...page.items);
     items.leftOut = [...new Set([...items.leftOut, ...(page.unavailable_cells ?? [])])];
+    if (page.unheard_hosts) items.unheard = page.unheard_hosts;
     if (!page.next) return items;
     parameters.set("after", page.next);
   }

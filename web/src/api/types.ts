@@ -4,10 +4,14 @@ export interface Page<Item> {
   items: Item[];
   next?: string;
   unavailable_cells?: string[];
+  unheard_hosts?: string[];
 }
 
-/** Every page of a list. `leftOut` names the cells that did not answer for some page. */
-export type Listing<Item> = Item[] & { leftOut: string[] };
+/**
+ * Every page of a list. `leftOut` names the cells that did not answer for some page, and `unheard`
+ * the hosts whose guests and moves are not known.
+ */
+export type Listing<Item> = Item[] & { leftOut: string[]; unheard?: string[] };
 
 export interface Status {
   controller: string;
@@ -136,7 +140,7 @@ export interface Migration {
   stall_at_most_s?: number;
   stale_frames: number;
   bytes_total: number;
-  bytes_done: number;
+  bytes_done?: number;
   pages_missing?: number;
   page_map?: number[];
   missing_ranges?: number[];

@@ -2,23 +2,31 @@
 
 import type { Polled } from "../api/poll";
 import type { Host, Listing } from "../api/types";
-import { sentence } from "./format";
+import { sentence, some } from "./format";
 
 const cellsLeftOutOf = (value: unknown) =>
   (value as Partial<Listing<unknown>> | undefined)?.leftOut ?? [];
 
-/** An empty list that lacks a cell does not show that there are none. */
+const hostsLeftOutOf = (value: unknown) =>
+  (value as Partial<Listing<unknown>> | undefined)?.unheard ?? [];
+
+/** An empty list that lacks a cell or a host does not show that there are none. */
 export const isUnknown = (value: unknown) =>
-  Array.isArray(value) && value.length === 0 && cellsLeftOutOf(value).length > 0;
+  Array.isArray(value) &&
+  value.length === 0 &&
+  cellsLeftOutOf(value).length + hostsLeftOutOf(value).length > 0;
 
 /** What the reader must know about an answer that is shown; empty if it is whole and current. */
 export function caveatOf({ value, error, isOld }: Polled<unknown>) {
   const cells = cellsLeftOutOf(value);
+  const hosts = hostsLeftOutOf(value);
   const leftOut = `${cells.length > 1 ? "cells" : "cell"} ${cells.join(", ")}`;
   return [
     isOld && "This may be out of date.",
     error && `${sentence(error.message)}.`,
     cells.length > 0 && `This leaves out ${leftOut}, for which no leader answers.`,
+    hosts.length > 0 &&
+      `This may lack guests of ${some(hosts)}, not heard since the store was made or restored.`,
   ]
     .filter(Boolean)
     .join(" ");
@@ -37,7 +45,11 @@ export const doubted = (polled: Polled<Host>) =>
 function withItems<Item>(polled: Polled<Listing<Item>>, change: (items: Item[]) => Item[]) {
   const { value } = polled;
   if (!value) return polled;
-  return { ...polled, value: Object.assign(change(value), { leftOut: value.leftOut }) };
+  const { leftOut, unheard } = value;
+  return {
+    ...polled,
+    value: Object.assign(change(value), { leftOut, ...(unheard && { unheard }) }),
+  };
 }
 
 export const only = <Item>(polled: Polled<Listing<Item>>, isWanted: (item: Item) => boolean) =>

@@ -175,11 +175,14 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
             )}
             <Facts
               of={{
-                Arrived: (
-                  <>
-                    {percent(arrived(m))} <small>of {bytes(m.bytes_total)}</small>
-                  </>
-                ),
+                Arrived:
+                  m.bytes_done === undefined ? (
+                    "unknown"
+                  ) : (
+                    <>
+                      {percent(arrived(m))} <small>of {bytes(m.bytes_total)}</small>
+                    </>
+                  ),
                 "Pages missing":
                   m.pages_missing === undefined ? "unknown" : number(m.pages_missing),
                 "Blocked vCPUs": m.ended_at ? "–" : (m.blocked_vcpus ?? "unknown"),

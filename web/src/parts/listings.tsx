@@ -18,9 +18,12 @@ import { Loss } from "./losses";
 import { Table } from "./Table";
 
 export const arrived = (m: Migration) =>
-  m.state === "completed" ? 1 : share(m.bytes_done, m.bytes_total);
+  m.state === "completed" ? 1 : share(m.bytes_done ?? 0, m.bytes_total);
 
-export const isInPreCopy = (m: Migration) => m.state === "preparing" && m.bytes_done > 0;
+const percentArrived = (m: Migration) =>
+  m.bytes_done === undefined ? "unknown" : percent(arrived(m));
+
+export const isInPreCopy = (m: Migration) => m.state === "preparing" && !!m.bytes_done;
 
 export const stateOf = (m: Migration) =>
   m.presumed_lost ? "presumed_lost" : isInPreCopy(m) ? "pre-copy" : m.state;
@@ -72,7 +75,7 @@ export function MigrationTable({ migrations, first }: { migrations: Migration[];
         To: (m) => m.destination,
         Arrived: (m) => (
           <>
-            <Bar share={arrived(m)} tone={toneOfState(m.state)} /> {percent(arrived(m))}
+            <Bar share={arrived(m)} tone={toneOfState(m.state)} /> {percentArrived(m)}
           </>
         ),
         Memory: (m) => mebibytes(m.memory_mib),

@@ -443,7 +443,9 @@ void pardon(Model& model, const Host& host) {
   model.edit(host).holds.lift(Hold::kFailure, model.unix_time());
   const Job* job = host.status->job;
   if (job == nullptr) {
-    model.edit(host).attempt.visit.failure = {};
+    Attempt& attempt = model.edit(host).attempt;
+    const Failure failure = std::exchange(attempt.visit.failure, {});
+    if (!failure.reason.empty()) attempt.for_report.pardoned_failure = failure.reason;
   } else if (host.phase() == Phase::FAILED && host.attempt().has_passed_its_check() &&
              !has_lost_level(*job, host)) {
     transition(model, host, Turn::kPardon);

@@ -77,6 +77,14 @@ Attempt::Baseline baseline_of(const Host& host) {
           .rate = shown > 0 ? shown : host.report->link_mbit() * 1e6 / 8};
 }
 
+void note_for_report(const Host& host, Attempt& attempt, const Row& row) {
+  Attempt::ForReport& notes = attempt.for_report;
+  notes.was_canary |= attempt.is_canary && attempt.may_have_patch();
+  if (row.turn == Turn::kJoin) notes = {};
+  const HostFacts& facts = host.status->recorded;
+  if (!notes.level && row.to < kPatching && facts.incarnation != 0) notes.level = facts.level;
+}
+
 }  // namespace
 
 void transition(Model& model, const Host& host, Turn turn) {
@@ -89,6 +97,7 @@ void transition(Model& model, const Host& host, Turn turn) {
   }
   const Row& row = row_for(attempt, turn);
 
+  note_for_report(host, attempt, row);
   if (turn == Turn::kJoin) attempt.before.rate = 0;
   if (row.evidence != kKept) attempt.patch_began_at = 0;
   if (row.evidence == kBegun) attempt.before = baseline_of(host);

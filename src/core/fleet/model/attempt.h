@@ -95,6 +95,13 @@ struct Attempt {
     SlowMoves slow_moves;
   };
 
+  // What only its job's report needs, since the rest changes as the host goes on.
+  struct ForReport {
+    std::optional<std::string> level;  // before its patch; none until the host has been heard
+    bool was_canary = false;
+    std::string pardoned_failure;
+  };
+
   // It rises as an attempt fails, and so tells a run of the patch command from those before it.
   uint32_t number = 0;
   std::string job;          // the latest that covered the host
@@ -106,6 +113,7 @@ struct Attempt {
   Visit visit;
   Baseline before;
   Findings findings;
+  ForReport for_report;
 
   // Its stage, or the one in which it failed.
   Stage reached() const { return stage == kFailed ? failed_in : stage; }

@@ -116,6 +116,8 @@ Attempt attempt_in(const Record& record) {
   findings.slow_moves = {.peers = {record.slow_peers().begin(), record.slow_peers().end()},
                          .rate = record.slow_rate(),
                          .shares = record.slow_shares()};
+  attempt.for_report = {std::nullopt, record.was_canary(), record.pardoned_failure()};
+  if (record.has_level_for_report()) attempt.for_report.level = record.level_for_report();
   if (record.has_vouched()) attempt.visit.vouched = record.vouched();
   if (attempt.stage == Attempt::kFailed) {
     attempt.failed_in = stage_of_failure_in(record);
@@ -139,6 +141,11 @@ void write_attempt(const Attempt& attempt, Record& record) {
   record.set_patch_repeats(attempt.visit.repeats);
   record.clear_vouched();
   if (attempt.visit.vouched) *record.mutable_vouched() = *attempt.visit.vouched;
+
+  record.clear_level_for_report();
+  if (attempt.for_report.level) record.set_level_for_report(*attempt.for_report.level);
+  record.set_was_canary(attempt.for_report.was_canary);
+  record.set_pardoned_failure(attempt.for_report.pardoned_failure);
 
   record.set_hardware(attempt.before.hardware);
   record.set_abilities_before(attempt.before.abilities);

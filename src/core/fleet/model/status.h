@@ -135,6 +135,8 @@ struct MigrationStatus {
   double stall_s = 0;
   uint32_t ranges_missing = 0;
   std::array<uint64_t, 4> counts{};  // the other figures that a late report may raise
+  uint32_t unmeasured_stall_s = 0;   // see status/stall.h
+  bool source_unheard = false;       // it has completed, on its destination's word alone
 
   bool committed = false;
   wire::Reason abort_reason;  // why both sides are asked to give up, if they are

@@ -29,6 +29,17 @@ Copy copy_of(const Host& host, int index) {
   return copy;
 }
 
+std::vector<std::string> disobedient_guests_in(const wire::Report& report) {
+  constexpr size_t kMostStored = 200;
+  std::vector<std::string> names;
+  for (const wire::GuestReport& image : report.guests()) {
+    if (disobeys(image.condition()) && is_sound(image.spec()) && names.size() < kMostStored) {
+      names.push_back(wire::name_of(image.spec()));
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 // The guest is on that host, or the host is an end of a move that rests on more than its own word.
@@ -56,6 +67,7 @@ void Observer::replace_report(const Host& host, wire::Report& other, bool is_fir
   const wire::Report& before = other;
   const wire::Report& report = *host.report;
   host.hypervisor_digest.value_ = digest_of(report.hypervisor());
+  observed(host).disobedient_guests = disobedient_guests_in(report);
   for (const wire::MigrationReport& side : before.migrations()) {
     const Migration* migration = find_migration(host, side.spec().id());
     if (migration == nullptr) continue;

@@ -7,6 +7,7 @@ namespace {
 using wire::Outcome;
 
 constexpr Duration kSampleTime = 200ms;
+constexpr uint64_t kOldNewsMs = 2000;  // an end that is told of sooner is dated as it is heard
 constexpr size_t kSecondRunsAnnounced = 100;  // for each host, in one term
 
 bool is_sound_side(const wire::MigrationSpec& spec, wire::Role role, const Host& host) {
@@ -21,6 +22,23 @@ bool is_same_move(const wire::MigrationSpec& a, const wire::MigrationSpec& b) {
          a.source() == b.source() && a.source_incarnation() == b.source_incarnation() &&
          a.destination() == b.destination() &&
          a.destination_incarnation() == b.destination_incarnation();
+}
+
+// Each end counts the frames that it has rejected.
+void note_stale_frames(Progress& progress, const wire::MigrationReport& report) {
+  uint32_t at_destination = progress.figures.stale_frames() - progress.sources_stale_frames;
+  uint32_t& own = report.role() == wire::SOURCE ? progress.sources_stale_frames : at_destination;
+  own = std::max<uint32_t>(own, std::min<uint64_t>(report.stale_frames(), INT32_MAX));
+  progress.figures.set_stale_frames(progress.sources_stale_frames + at_destination);
+}
+
+// What is left of a lost guest goes on waiting and calling its source until it is deleted. That is
+// no part of its move.
+bool is_cleared_away(const Migration& migration, const MigrationObserved& seen,
+                     const Outcome& outcome) {
+  const Vm* vm = *migration.vm;
+  return seen.is_orphaned && outcome.result() != Outcome::COMPLETED &&
+         (vm == nullptr || vm->intent->deletes());
 }
 
 }  // namespace
@@ -99,11 +117,12 @@ void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
   if (report.committed() && seen.committed_at == 0) {
     seen.committed_at = model_.ask(*migration->destination);
   }
+  if (*migration->vm != nullptr || seen.was_finishing) note_figures(*migration, report);
+  seen.is_orphaned &= at_source;
   if (*migration->vm == nullptr) return;
   note_departure(*migration);
   if (!at_source && report.committed()) note_arrival(*migration, report.state() == wire::FINISHING);
   note_claims(**migration->vm);
-  note_figures(*migration, report);
 }
 
 // Every outcome is acknowledged, so one that tells of a loss must put its guest on record first,
@@ -233,7 +252,17 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   if (!at_source && result == Outcome::ABORTED && seen.committed_at > 0) {
     seen.refused_at = model_.ask(*migration->source);
   }
-  if (outcome.has_last_report()) note_figures(*migration, outcome.last_report());
+  if (outcome.has_last_report() && !is_cleared_away(*migration, seen, outcome)) {
+    note_figures(*migration, outcome.last_report());
+  }
+  seen.is_orphaned |= !at_source && result == Outcome::LOST;
+  const uint64_t date_ms = host.report->date_ms();
+  const uint64_t age_ms = date_ms - std::min(date_ms, outcome.ended_at_ms());
+  const bool ends_it = result == Outcome::COMPLETED || (at_source && result == Outcome::ABORTED);
+  if (ends_it && outcome.ended_at_ms() > 0 && age_ms > kOldNewsMs) {
+    seen.ended_at = std::max(model_.unix_time() - static_cast<double>(age_ms) / 1e3,
+                             migration->progress->figures.started_at());
+  }
   if (result == Outcome::LOST && !at_source) {
     api::Migration& figures = migration->progress.value_.figures;
     figures.set_pages_missing(outcome.pages_missing());
@@ -266,12 +295,13 @@ void Observer::note_figures(const Migration& migration, const wire::MigrationRep
   figures.set_epoch(std::max<uint32_t>(figures.epoch(), report.epoch()));
   figures.set_whole(figures.whole() || report.whole());
   figures.set_pauses(std::max(figures.pauses(), report.pauses()));
-  figures.set_stale_frames(std::max<uint32_t>(figures.stale_frames(), report.stale_frames()));
+  note_stale_frames(progress, report);
   // Once the guest has started only the destination knows the stall, and it may report that after
   // the source has ended the move. Its latest figure is its best.
   const double stall_s = static_cast<double>(report.stall_us()) / 1e6;
   const bool knows_best = report.role() == wire::DESTINATION && report.committed();
   figures.set_stall_s(knows_best ? stall_s : std::max(figures.stall_s(), stall_s));
+  if (knows_best) observed(migration).measured_at = model_.unix_time();
   if (*migration.vm == nullptr) return;
 
   const bool from_destination = report.role() == wire::DESTINATION;

@@ -29,6 +29,13 @@ bool is_silent(const Model& model, const Host& host) {
          !(status.out_for_failure && host.vms->empty());
 }
 
+// A new leader is ready a moment before it calls a move between two silent hosts paused.
+bool is_paused(const Model& model, const Migration& move) {
+  return move.status->state == api::Migration::paused ||
+         (move.status->committed && is_silent(model, *move.source) &&
+          is_silent(model, *move.destination));
+}
+
 std::map<std::string, Outage> outages_by_rack(const Model& model) {
   std::map<std::string, Outage> racks;
   for (const auto& [id, host] : model.hosts()) {
@@ -38,7 +45,7 @@ std::map<std::string, Outage> outages_by_rack(const Model& model) {
   std::map<std::string_view, int> pauses;
   for (const Migration* move : model.totals->in_flight) {
     // One that waits for memory is no outage. It is listed as stuck, with its cause.
-    if (move->status->state != api::Migration::paused || move->progress->lacks_memory()) continue;
+    if (!is_paused(model, *move) || move->progress->lacks_memory()) continue;
     paused.push_back(move);
     ++pauses[move->source->rack()], ++pauses[move->destination->rack()];
   }
@@ -53,11 +60,27 @@ std::map<std::string, Outage> outages_by_rack(const Model& model) {
   return racks;
 }
 
+// Counts those that the hosts have, and those that have left but still need their pages.
+std::string guests_on(const Model& model, const std::vector<const Host*>& hosts) {
+  std::set<const Vm*> leaving;
+  size_t count = 0;
+  for (const Host* host : hosts) {
+    count += host->vms->size();
+    for (const Migration* move : *host->migrations) {
+      if (move->source == host) leaving.insert(*move->vm);
+    }
+  }
+  count +=
+      std::ranges::count_if(leaving, [&](const Vm* vm) { return !contains(hosts, &vm->host()); });
+  const bool is_new_fleet = model.totals->has_heard_a_host && !model.totals->predates_store;
+  const auto is_unaccounted = [](const Host* host) { return host->status->is_unaccounted; };
+  if (is_new_fleet || std::ranges::none_of(hosts, is_unaccounted)) return counted(count, "guest");
+  return count == 0 ? "an unknown number of guests" : "at least " + counted(count, "guest");
+}
+
 // `where` is "rack r0", or "5 racks of cell a".
 void add_outage(const Model& model, const Outage& outage, const std::string& place,
                 const std::string& where, api::CellStatus& status) {
-  size_t unheard = 0;
-  for (const Host* host : outage.silent) unheard += host->vms->size();
   const auto is_heard_there = [&](const auto& entry) {
     return entry.second.rack() == place && entry.second.status->reachable;
   };
@@ -67,7 +90,8 @@ void add_outage(const Model& model, const Outage& outage, const std::string& pla
                           : outage.silent.size() == 1
                               ? "Host " + outage.silent[0]->name() + " is"
                               : fmt::format("{} hosts in {} are", outage.silent.size(), where);
-  const std::string silence = fmt::format("{} silent, with {}", who, counted(unheard, "guest"));
+  const std::string silence =
+      fmt::format("{} silent, with {}", who, guests_on(model, outage.silent));
   for (const Host* host : outage.silent)
     add_concern(status, api::Concern::hosts_silent, host->id, "", place).set_title(silence);
   double longest_s = 0;
@@ -127,6 +151,12 @@ void add_concerns(const Host& host, api::CellStatus& status) {
         status,
         failure.blame == Blame::kPatch ? api::Concern::host_failed : api::Concern::host_set_aside,
         host.id, host.name() + ": " + failure.reason);
+  }
+  if (host.report->host().empty()) {
+    for (const std::string& guest : host.status->recorded.disobedient_guests) {
+      add_concern(status, api::Concern::guest_disobeys, guest,
+                  fmt::format("{} on {}, when that host was last heard", guest, host.id));
+    }
   }
   if (!host.status->has_disobedient_guest) return;
   for (const wire::GuestReport& image : host.report->guests()) {

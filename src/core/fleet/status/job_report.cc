@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/fleet/status/stall.h"
+
 namespace ferry::fleet {
 namespace {
 
@@ -52,6 +54,7 @@ void count_move(std::vector<api::VmInJob>& in_jobs, const Job& job, const Migrat
   const MigrationStatus& status = *migration.status;
   count(before, -1);
   count(status, +1);
+  entry->set_unmeasured_stall_s(with_change(entry->unmeasured_stall_s(), before, status));
   if (!status.ended() || status.state == before.state) return;
   entry->set_ended_at(status.ended_at);
   if (has_arrived(status)) entry->set_to(migration.spec.destination());
@@ -66,9 +69,14 @@ api::HostInJob in_job(const Host& host) {
   const Attempt& attempt = host.attempt();
   api::HostInJob view;
   view.set_result(result_of(attempt));
-  view.set_level_before(attempt.first_level);
-  view.set_was_canary(attempt.is_canary);
-  if (attempt.stage == Attempt::kFailed) view.set_failure(attempt.visit.failure.reason);
+  const Attempt::ForReport& notes = attempt.for_report;
+  view.set_level_before(attempt.first_level.empty() ? notes.level.value_or("")
+                                                    : attempt.first_level);
+  view.set_was_canary(attempt.is_canary || notes.was_canary);
+  const std::string& failure = attempt.visit.failure.reason;
+  if (attempt.stage == Attempt::kFailed) {
+    view.set_failure(failure.empty() ? notes.pardoned_failure : failure);
+  }
   return view;
 }
 

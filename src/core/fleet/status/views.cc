@@ -2,39 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
-
 #include "core/fleet/jobs/blocked_hosts.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/status/concerns.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/reconciler.h"
 #include "core/fleet/status/routes.h"
+#include "core/fleet/status/stall.h"
 #include "wire/machine.h"
 
 namespace ferry::fleet {
 namespace {
-
-// Only the destination measures a migration, so the figures stand still while it can't be heard.
-double figures_age_s(const Model& model, const Migration& migration) {
-  const Host& destination = *migration.destination;
-  if (migration.status->ended() || destination.status->reachable) return 0;
-  const double since_start_s =
-      std::max(0.0, model.unix_time() - migration.progress->figures.started_at());
-  if (destination.status->as_of == 0) return since_start_s;  // the figures are the store's
-  // Rounded up, since the last report was already of some age when it was read.
-  return std::min(since_start_s, std::ceil(to_seconds(model.silence(destination))));
-}
-
-// How long the guest may have waited beyond the stall that its destination has reported.
-double unmeasured_stall_s(const Model& model, const Migration& migration) {
-  if (migration.status->ended()) return 0;
-  if (!migration.status->committed && migration.source->status->reachable) return 0;
-  // Between the source's commit and the destination's start, the guest runs nowhere.
-  const Progress& progress = *migration.progress;
-  const bool started = progress.destination && progress.destination->committed();
-  return std::max(figures_age_s(model, migration), started ? 0 : progress.figures.paused_for_s());
-}
 
 // Only a source knows whether it has stopped its guest, or has taken it back after a refusal. While
 // it is silent, this says why the move's state may be out of date.
@@ -338,7 +316,8 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
 api::Job view_of(const Model& model, const Job& job, const Query& waiting) {
   api::Job view = job.record->view();
   if (waiting.limit == 0) view.clear_waiting();
-  view.set_stall_at_most_s(view.stall_s());
+  view.set_stall_at_most_s(view.stall_s() + unmeasured_stall_s(model, job));
+  view.set_was_restored(job.record->was_restored());
   if (!job.active()) return view;
   if (waiting.limit > 0) list_waiting(job, page_of_waiting(model, job, waiting), view);
 

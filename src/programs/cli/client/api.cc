@@ -155,6 +155,7 @@ boost::json::array Api::list(const std::string& path, Query query,
     for (const std::string& cell : texts(page, "unavailable_cells")) {
       if (left_out != nullptr) left_out->insert(cell);
     }
+    for (const std::string& host : texts(page, "unheard_hosts")) unheard_hosts_.insert(host);
     query["after"] = text(page, "next");
   } while (query["after"] != "");
   return all;

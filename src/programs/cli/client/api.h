@@ -49,6 +49,8 @@ class Api {
   HttpResult send_to(const std::string& controller, HttpRequest request) const;
   const ApiSettings& settings() const { return settings_; }
   bool has_made_a_change() const { return has_made_a_change_; }
+  // The hosts whose guests and moves any list so far has lacked.
+  const std::set<std::string>& unheard_hosts() const { return unheard_hosts_; }
 
  private:
   HttpResult send_to(const std::string& controller, HttpRequest request, bool& was_sent) const;
@@ -58,6 +60,7 @@ class Api {
 
   ApiSettings settings_;
   size_t preferred_ = 0;
+  std::set<std::string> unheard_hosts_;
   bool has_made_a_change_ = false;
 };
 

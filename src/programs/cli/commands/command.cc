@@ -86,6 +86,15 @@ void refuse_bare_equals(const Words& words) {
 
 }  // namespace
 
+Exit end_list(Client& client) {
+  const std::set<std::string>& hosts = client.api().unheard_hosts();
+  if (hosts.empty()) return Exit::kOk;
+  return complain(Exit::kNotYet,
+                  "this may lack guests of hosts that have not been heard since the store was made "
+                  "or restored: " +
+                      some_of({hosts.begin(), hosts.end()}));
+}
+
 Exit complain(Exit code, const std::string& why) {
   std::fflush(stdout);
   fmt::print(stderr, "ferry: {}\n", why);
@@ -132,7 +141,7 @@ Command Command::add_collection(const Collection& collection) {
     if (collection.before_list) collection.before_list(client, filters);
     client.print_list(client.api().list("/v1/" + plural, filters.as_object()), collection.heading,
                       collection.row);
-    return Exit::kOk;
+    return end_list(client);
   };
   const auto show = [=](Client& client, const Json& given) {
     const Json one = client.api().get(path_of(plural, text(given, "id")));

@@ -12,6 +12,8 @@ namespace ferry::cli {
 
 // Prints `why` on standard error, as one line, and returns `code`.
 Exit complain(Exit code, const std::string& why);
+// How a command ends that has printed a list. It names the hosts whose guests the list may lack.
+Exit end_list(Client& client);
 
 // Before a step that can't be undone: shows the warning, and has the operator type the name.
 // Throws CommandError if they don't, or if there is no terminal to ask on.

@@ -38,12 +38,30 @@ void tell_what_is_missing(const Json& job, const boost::json::array& list, bool 
   const auto counts = [&](const Json& item) {
     return of_hosts || number(field(item, "in_job"), "moves") > 0;
   };
-  const auto missing = static_cast<int64_t>(all) - std::ranges::count_if(list, counts);
+  const double rows = of_hosts ? all : number(job, "vms_in_report");
+  const auto missing = std::max(static_cast<int64_t>(all) - std::ranges::count_if(list, counts),
+                                static_cast<int64_t>(rows) - std::ssize(list));
+  if (flag(job, "was_restored")) {
+    complain(Exit::kOk,
+             "the store was restored while this job ran, so this lacks what it had done since the "
+             "backup");
+  }
   if (missing <= 0) return;
   fmt::print(stderr, "ferry: this lacks {}, {}\n", counted(missing, of_hosts ? "host" : "guest"),
              of_hosts
                  ? "since a later job has covered them, or they have left the fleet"
                  : "since they were deleted, or moved by eight later jobs, or moved under 0.3");
+}
+
+void tell_of_unmeasured_stalls(const boost::json::array& list) {
+  for (const Json& vm : list) {
+    const double more_s = number(field(vm, "in_job"), "unmeasured_stall_s");
+    if (more_s == 0) continue;
+    complain(Exit::kOk,
+             fmt::format(
+                 "{} may have stalled for up to {} s more, which its destination has not reported",
+                 text(vm, "id"), more_s));
+  }
 }
 
 Exit show_job_report(Client& client, const Json& given) {
@@ -53,8 +71,12 @@ Exit show_job_report(Client& client, const Json& given) {
   const std::string id = text(given, "id");
   const bool of_hosts = flag(given, "hosts");
   const Json job = client.api().get(path_of("jobs", id));
-  const boost::json::array list = client.api().list(
-      of_hosts ? "/v1/hosts" : "/v1/vms", {{"job", id}, {"selector", text(given, "selector")}});
+  const auto list_by = [&](const std::string& selector) {
+    return client.api().list(of_hosts ? "/v1/hosts" : "/v1/vms",
+                             {{"job", id}, {"selector", selector}});
+  };
+  const std::string selector = text(given, "selector");
+  const boost::json::array list = list_by(selector);
   for (const Json& item : list) {
     if (!field(item, "in_job").is_null()) continue;
     throw CommandError{Exit::kFailed, "the leader of cell " + text(item, "cell") +
@@ -66,7 +88,8 @@ Exit show_job_report(Client& client, const Json& given) {
                                        "TO", "LAST_MOVE", "LABELS"}};
   std::ranges::transform(list, std::back_inserter(rows), of_hosts ? reported_host : reported_guest);
   client.print(list, flag(given, "csv") ? csv(rows) : table(rows));
-  if (text(given, "selector").empty()) tell_what_is_missing(job, list, of_hosts);
+  tell_what_is_missing(job, selector.empty() ? list : list_by(""), of_hosts);
+  tell_of_unmeasured_stalls(list);
   return Exit::kOk;
 }
 

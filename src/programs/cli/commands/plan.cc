@@ -145,7 +145,7 @@ Exit print_inventory(Client& client, const Json& given) {
     inventory["rules"] = *rules;
   }
   fmt::print("{}\n", indented(inventory));
-  return Exit::kOk;
+  return end_list(client);
 }
 
 }  // namespace

@@ -12,5 +12,7 @@ struct Explanation {
 };
 
 Explanation explain(const Json& migration);
+// For a move that has ended, whose guest may have come to harm since. Its state may be "deleted".
+Explanation explain(const Json& migration, const Json& guest);
 
 }  // namespace ferry::cli

@@ -26,6 +26,12 @@ std::string percent_text(double fraction) {
   return fmt::format("{:.0f}%", std::floor(fraction * 100));
 }
 
+std::string percent_moved(const Json& migration, const std::string& if_unknown) {
+  return field(migration, "bytes_done").is_null() && fraction_done(migration) == 0
+             ? if_unknown
+             : percent_text(fraction_done(migration));
+}
+
 std::string memory_text(const Json& object, std::string_view mib_key) {
   return field(object, mib_key).is_null() ? "" : bytes_text(number(object, mib_key) * kMiB);
 }
@@ -77,7 +83,9 @@ std::string canary_text(const Json& job) {
 
 std::string job_target(const Json& job) {
   const Json& request = field(job, "request");
-  return text(job, "kind") + " " + text(request, "vm") + some_of(texts(request, "hosts"));
+  const std::string selector = text(request, "selector");
+  return text(job, "kind") + " " + text(request, "vm") + some_of(texts(request, "hosts")) +
+         (selector.empty() ? "" : " with " + selector);
 }
 
 std::string job_progress(const Json& job) {

@@ -9,6 +9,7 @@ namespace ferry::cli {
 
 double fraction_done(const Json& job_or_migration);
 std::string percent_text(double fraction);
+std::string percent_moved(const Json& migration, const std::string& if_unknown);
 std::string memory_text(const Json& object, std::string_view mib_key = "memory_mib");
 std::string with_reason(const std::string& state, const Json& object);  // "aborted (no room)"
 

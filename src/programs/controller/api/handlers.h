@@ -43,5 +43,7 @@ Handler steer(api::Command::CommandCase kind);
 
 // events.cc
 void list_events(const CallPtr& call);
+// Tells `then`, on the API's loop, whether this controller now has every event stored so far.
+void with_latest_events(const CallPtr& call, Duration patience, std::function<void(bool)> then);
 
 }  // namespace ferry::controller

@@ -104,22 +104,31 @@ void give_order(const CallPtr& call, const Answer& found, api::Command::CommandC
   });
 }
 
+// A slow store must not hide the move itself, so its timeline may then lack the latest events.
+void respond_with_timeline(const CallPtr& call, json::object move) {
+  constexpr Duration kPatience = 250ms;
+  const Services& services = call->parts.services;
+  if (!services.events.is_loaded()) {
+    return call->refuse(503, services.name + " has yet to read the events");
+  }
+  with_latest_events(
+      call, kPatience, [call, &services, move = std::move(move)](bool is_current) mutable {
+        const auto is_about_it = [&](const api::Event& event) {
+          return event.migration() == call->id;
+        };
+        move["timeline"] =
+            to_json_array(services.events.newest(kLongestTimeline, is_about_it).events);
+        if (!is_current) move["timeline_may_lag"] = true;
+        call->respond(200, move);
+      });
+}
+
 }  // namespace
 
 void show_subject(const CallPtr& call) {
   find_subject(call, [call](const Answer& found) {
-    json::object body = subject_in(found);
-    if (!found.migrations().empty()) {
-      if (!call->parts.services.events.is_loaded()) {
-        return call->refuse(503, call->parts.services.name + " has yet to read the events");
-      }
-      const auto is_about_it = [&](const api::Event& event) {
-        return event.migration() == call->id;
-      };
-      body["timeline"] =
-          to_json_array(call->parts.services.events.newest(kLongestTimeline, is_about_it).events);
-    }
-    call->respond(200, body);
+    if (found.migrations().empty()) return call->respond(200, subject_in(found));
+    respond_with_timeline(call, subject_in(found));
   });
 }
 

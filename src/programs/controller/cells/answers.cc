@@ -57,6 +57,26 @@ void note_absence(const fleet::Cell& cell, const std::string& vm, Answer& answer
   noted.set_predates_store(absence.predates_store);
 }
 
+void note_unheard_hosts(const fleet::Cell& cell, const fleet::Query& query, Answer& answer) {
+  const fleet::Absence absence = cell.absence_of(VmId(query.vm));
+  Answer::Absence& noted = *answer.mutable_absence();
+  noted.set_has_heard_a_host(absence.has_heard_a_host);
+  noted.set_predates_store(absence.predates_store);
+  add(noted.mutable_unheard_hosts(), cell.unaccounted_hosts(query));
+}
+
+Answer::Absence absence_in(const std::vector<Answer>& answers) {
+  Answer::Absence all;
+  for (const Answer& answer : answers) all.MergeFrom(answer.absence());
+  return all;
+}
+
+// In a new fleet, a host that was never heard has yet to start. Only another host can show whether
+// the fleet is new, and it may be in any cell.
+bool is_new_fleet(const Answer::Absence& all) {
+  return all.has_heard_a_host() && !all.predates_store();
+}
+
 void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& answer) {
   const api::JobRequest& request = question.request();
   add(answer.mutable_jobs(), cell.job(JobId(question.job()), {.limit = 0}));
@@ -124,9 +144,11 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
       break;
     case Question::kVms:
       add(answer.mutable_vms(), cell.vms(to_query(question.vms())));
+      note_unheard_hosts(cell, to_query(question.vms()), answer);
       break;
     case Question::kMigrations:
       add(answer.mutable_migrations(), cell.migrations(to_query(question.migrations())));
+      note_unheard_hosts(cell, to_query(question.migrations()), answer);
       break;
     case Question::kJobs:
       add(answer.mutable_jobs(), cell.jobs(to_query(question.jobs())));
@@ -213,17 +235,19 @@ bool has_subject(const Answer& answer) {
          answer.has_receipt();
 }
 
-// In a new fleet, a host that was never heard has yet to start. Only another host can show whether
-// the fleet is new, and it may be in any cell.
+std::vector<std::string> unheard_hosts_in(const std::vector<Answer>& answers) {
+  const Answer::Absence all = absence_in(answers);
+  if (is_new_fleet(all)) return {};
+  return {all.unheard_hosts().begin(), all.unheard_hosts().end()};
+}
+
 Answer doubt_about_absence(const std::vector<Answer>& answers) {
-  Answer::Absence all;
-  for (const Answer& answer : answers) all.MergeFrom(answer.absence());
+  const Answer::Absence all = absence_in(answers);
   for (const std::string& host : all.left_with()) {
     if (all.was_deleted() || std::ranges::count(all.arrived(), host) > 0) continue;
     return unavailable(host + " had that guest, and has yet to be heard in its new cell");
   }
-  const bool is_new_fleet = all.has_heard_a_host() && !all.predates_store();
-  if (all.unheard_host().empty() || all.was_deleted() || is_new_fleet) return {};
+  if (all.unheard_host().empty() || all.was_deleted() || is_new_fleet(all)) return {};
   return unavailable(
       all.unheard_host() +
       " has not been heard since the store was made or restored, so it may have that "

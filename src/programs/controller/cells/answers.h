@@ -30,6 +30,8 @@ bool has_subject(const Answer& answer);
 // Takes every cell's answer about a guest that none of them has. The result has an error if the
 // guest may exist all the same.
 Answer doubt_about_absence(const std::vector<Answer>& answers);
+// The hosts that may have guests or moves which these lists lack.
+std::vector<std::string> unheard_hosts_in(const std::vector<Answer>& answers);
 
 std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers);
 

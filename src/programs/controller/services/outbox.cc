@@ -1,6 +1,7 @@
 #include "programs/controller/services/outbox.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/clock.h"
 #include "base/files.h"
@@ -8,6 +9,11 @@
 #include "programs/controller/services/event_log.h"
 
 namespace ferry::controller {
+namespace {
+
+constexpr Duration kPatienceForDisk = 2s;
+
+}  // namespace
 
 Outbox::Outbox(const std::filesystem::path& folder, std::string controller)
     : controller_(std::move(controller)),
@@ -19,6 +25,7 @@ Outbox::Outbox(const std::filesystem::path& folder, std::string controller)
     log_warning("outbox_damaged", {{"file", file_.string()}});
   }
   adopt_mark(folder / ("outage-posted-by-" + controller_));
+  saver_ = std::jthread(std::bind_front(&Outbox::keep_saved, this));
 }
 
 // Version 0.3 leaves that file while it may owe the end of an outage that it has posted.
@@ -34,7 +41,7 @@ void Outbox::adopt_mark(const std::filesystem::path& mark) {
   outage.set_began_at(unix_seconds());
   outage.add_subjects(controller_);
   outage.set_count(1);
-  save();
+  write(saved_.SerializeAsString());
   std::filesystem::remove(mark, ignored);
 }
 
@@ -47,7 +54,8 @@ void Outbox::add(api::Event event) {
   const MutexLock lock(mutex_);
   *saved_.add_events() = std::move(event);
   if (saved_.events_size() > kMostEvents) saved_.mutable_events()->DeleteSubrange(0, 1);
-  save();
+  if (!file_.empty()) held_until_ = now() + kPatienceForDisk;
+  save_soon();
 }
 
 api::Event Outbox::latest() const {
@@ -65,11 +73,12 @@ void Outbox::set_webhooks(const std::set<std::string>& names) {
   for (const std::string& name : names) {
     (*saved_.mutable_taken())[name] = known.contains(name) ? known.at(name) : last_end;
   }
-  if (!saved_.events().empty()) save();
+  if (!saved_.events().empty()) save_soon();
 }
 
 std::optional<api::Event> Outbox::next_for(const std::string& webhook) const {
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
+  while (now() < held_until_) changed_.wait_until(lock, Time(held_until_));
   const auto& events = saved_.events();
   const auto next =
       std::ranges::upper_bound(events, saved_.taken().at(webhook), {}, &api::Event::id);
@@ -79,13 +88,35 @@ std::optional<api::Event> Outbox::next_for(const std::string& webhook) const {
 void Outbox::note_taken(const std::string& webhook, const api::Event& event) {
   const MutexLock lock(mutex_);
   (*saved_.mutable_taken())[webhook] = event.id();
-  save();
+  save_soon();
+}
+
+void Outbox::save_soon() {
+  is_unsaved_ = true;
+  changed_.notify_all();
+}
+
+// When it is told to stop, it first saves what is left.
+void Outbox::keep_saved(const std::stop_token& stop) {
+  const auto has_work = [this] {
+    mutex_.assert_held();
+    return is_unsaved_;
+  };
+  MutexLock lock(mutex_);
+  while (changed_.wait(lock, stop, has_work)) {
+    is_unsaved_ = false;
+    const std::string bytes = saved_.SerializeAsString();
+    lock.unlock();
+    write(bytes);
+    lock.lock();
+    if (!is_unsaved_) held_until_ = {};
+    changed_.notify_all();
+  }
 }
 
 // A disk that is full must not keep a page from going out.
-void Outbox::save() {
-  if (file_.empty()) return;
-  const Result<> written = write_file_durably(file_, saved_.SerializeAsString(), Readers::kOwner);
+void Outbox::write(const std::string& bytes) const {
+  const Result<> written = write_file_durably(file_, bytes, Readers::kOwner);
   if (!written) log_warning("outbox_not_saved", {{"reason", written.error()}});
 }
 

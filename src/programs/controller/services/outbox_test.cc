@@ -13,7 +13,10 @@ class Outboxes : public ::testing::Test {
   using States = std::vector<std::string>;
 
   Outboxes() { restart(); }
-  ~Outboxes() override { std::filesystem::remove_all(folder); }
+  ~Outboxes() override {
+    outbox.reset();
+    std::filesystem::remove_all(folder);
+  }
 
   void restart() {
     outbox.emplace(folder, "c0");

@@ -27,6 +27,14 @@ void OwnConcerns::note_command(const std::string& flag, const std::string& comma
   digests_[flag] = command.empty() ? "none" : "some";  // a path may well differ between machines
 }
 
+void OwnConcerns::note_webhooks(std::map<std::string, Heartbeat::Filter> filters) {
+  const MutexLock lock(mutex_);
+  for (const auto& [name, filter] : webhooks_) {
+    if (!filters.contains(name)) notes_.erase({api::Concern::webhook_failing, name});
+  }
+  webhooks_ = std::move(filters);
+}
+
 void OwnConcerns::note_refused_write(const std::string& cell, const std::string& why) {
   const Time until = now() + 60s;
   note(api::Concern::store_alarm, cell, "a write of cell " + cell + " failed: " + why, until);
@@ -56,6 +64,7 @@ Heartbeat OwnConcerns::news() const {
   Heartbeat news;
   const MutexLock lock(mutex_);
   news.mutable_files()->insert(digests_.begin(), digests_.end());
+  news.mutable_webhooks()->insert(webhooks_.begin(), webhooks_.end());
   for (const auto& [about, note] : notes_) {
     if (now() < note.until)
       fleet::add_concern(*news.mutable_own(), about.first, about.second, note.detail);

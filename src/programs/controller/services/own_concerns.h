@@ -21,6 +21,7 @@ class OwnConcerns {
   // Call it when a file that every controller should share has been loaded.
   void note_file(const std::string& flag, const std::filesystem::path& file);
   void note_command(const std::string& flag, const std::string& command);
+  void note_webhooks(std::map<std::string, Heartbeat::Filter> filters);
   // The store will never take one of that cell's writes. It shows for a minute.
   void note_refused_write(const std::string& cell, const std::string& why);
   bool has_refused_write() const;
@@ -41,6 +42,7 @@ class OwnConcerns {
   Time refused_until_ FERRY_GUARDED_BY(mutex_) = Time::min();
   std::map<std::pair<api::Concern::Kind, std::string>, Note> notes_ FERRY_GUARDED_BY(mutex_);
   std::map<std::string, std::string> digests_ FERRY_GUARDED_BY(mutex_);
+  std::map<std::string, Heartbeat::Filter> webhooks_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller
