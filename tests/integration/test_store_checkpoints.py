@@ -168,7 +168,7 @@ def test_a_member_leaves_nothing_in_memory_and_uses_no_disk_in_its_place(tmp_pat
         )
 
 
-def test_a_controller_takes_one_members_word_only_while_all_are_checked(tmp_path):
+def test_a_controller_never_takes_one_members_word(tmp_path):
     with ControlPlane(tmp_path, {"h0": ("r", "a")}, 3) as plane:
         store = plane.store
         store.wait_until_whole()
@@ -177,15 +177,14 @@ def test_a_controller_takes_one_members_word_only_while_all_are_checked(tmp_path
         members = [f"{first}:2379", *(f"{ip}:9" for ip in others)]
         plane.start_controllers("c0", members=",".join(members))
         is_answered = lambda: plane.client("c0").try_call("GET", "/v1/jobs")[0] == 200
-        wait_until(is_answered, "it leads, with only one member in reach")
+        wait_until(lambda: "no second member" in plane.log("c0").read_text(), "it gives up")
+        for change in (lambda: None, store.restart_unchecked):
+            change()
+            for _ in range(10):
+                assert not is_answered()
+                time.sleep(0.5)
 
-        store.restart_unchecked()
-        wait_until(lambda: not is_answered(), "it gives up its cell")
-        for _ in range(10):
-            assert not is_answered()
-            time.sleep(0.5)
-        for name in store.addresses:
-            store.stop(name)
-            store.start(name)
-            store.wait_until_whole()
-        wait_until(is_answered, "it leads again")
+        plane.kill("c0")
+        members[1] = f"{others[0]}:2379"
+        plane.start_controllers("c0", members=",".join(members))
+        wait_until(is_answered, "it leads, with two members in reach")
