@@ -77,6 +77,9 @@ struct Effects {
   std::vector<std::pair<CommandId, api::Reply>> replies;
   std::vector<Probe> probes;
   std::vector<Patch> patches;
+  // Runs of the patch command that hosts remember, and the store may not, each with its owner.
+  // Their hosts must be among those of the next Cell::set_patch_locks().
+  std::vector<std::pair<HostId, std::string>> forgotten_runs;
   // Run the operator's command for each move, which waits for Cell::handle_approval().
   std::vector<Approval> approvals;
   std::vector<UnmovableGuest> unmovable_guests;

@@ -57,6 +57,7 @@ struct Settings {
   wire::Mode default_mode = wire::POSTCOPY;  // a controller's own default is hybrid
   uint32_t whole_handover_ms = 0;            // and kDefaultWholeHandoverMs
   uint32_t max_in_flight = 0;                // this cell's share of the fleet's ceiling; 0 = none
+  std::string patcher;                       // this controller, as the owner of patch locks
 
   Duration quiet_limit = 1800ms;  // without a report, a host is given no new work
   Duration silence_limit = 3s;    // and then is unreachable

@@ -120,6 +120,7 @@ wire::Report Host::report() {
   for (const auto& [id, outcome] : outcomes_.unacknowledged()) *report.add_outcomes() = outcome;
   past_.note_guests(guests_, report.incarnation());
   past_.add_to(report);
+  report.set_restarts_vms(true);
   note_shared_cpus();
   add_nodes(report);
   offered_domains_.limit(report);

@@ -87,6 +87,7 @@ bool Past::note_standing(wire::Standing standing) {
     standing.set_roll(past_.standing().roll());
     standing.set_roll_created_at(past_.standing().roll_created_at());
   }
+  if (!standing.has_patcher()) standing.set_patcher(past_.standing().patcher());
   past_.mutable_standing()->Swap(&standing);
   return standing.SerializeAsString() != past_.standing().SerializeAsString();
 }

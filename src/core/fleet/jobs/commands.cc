@@ -200,6 +200,9 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
   if (!wire::selects(selector, labelled(*host.report))) return "does not match " + selector;
   const Result<> fits = wire::can_run(host.report->hypervisor(), spec);
   if (!fits) return "can't run it: " + fits.error();
+  if (spec.restarted_as() > 0 && !host.report->restarts_vms()) {
+    return "has an agent of 0.3 or 0.4.0: upgrade it, or delete the VM first";
+  }
   return "";
 }
 
@@ -329,6 +332,7 @@ Reply create(Model& model, const api::VmRequest& request) {
                   "a host may still have {}, and has yet to say that it has not", request.id());
   }
 
+  if (again) spec.set_restarted_as(again->status->recorded.generation + 1);
   const Host* host = request.host().empty() ? roomiest_host(model, spec, request.workload())
                                             : find(model.hosts(), request.host());
   if (host == nullptr) {
@@ -345,16 +349,11 @@ Reply create(Model& model, const api::VmRequest& request) {
     return refuse(host->status->reachable ? Error::impossible : Error::unavailable, "{} {}",
                   host->name(), why);
   }
-  if (again && !host->report->has_census()) {
-    return refuse(Error::impossible, "{} has an agent of 0.3: upgrade it, or delete the VM first",
-                  host->name());
-  }
   for (const Vm* failed : earlier) {
     if (failed != again) model.edit(*failed).wish = Wish::kDelete;
   }
   if (again) {
     spec.set_vm(again->spec->vm());
-    spec.set_restarted_as(again->status->recorded.generation + 1);
     const Grant grant{again->intent->grant_key, spec.restarted_as(), host->id};
     spec.set_request_digest(grant.seal(spec.request_digest()));
     Observer(model).expect_again(*again, spec, *host);

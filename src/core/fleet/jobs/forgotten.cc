@@ -1,5 +1,6 @@
 #include "core/fleet/jobs/forgotten.h"
 
+#include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/pending.h"
 
@@ -39,16 +40,19 @@ void doubt_unled_boot(Model& model, const Host& host) {
   const uint64_t store = model.leadership.store;
   const uint64_t boot = host.report->past().recorded_boot();
   const std::optional<PendingOrder>& opening = host.intent->reopening;
-  if (host.stored->store() == 0 || host.stored->store() == store || boot == 0 ||
-      boot == host.report->incarnation() || host.report->stays_closed() ||
+  const wire::Standing& standing = host.report->past().standing();
+  const uint64_t last_store = host.stored->store() != 0 ? host.stored->store() : standing.store();
+  if (last_store == 0 || last_store == store || boot == 0 || boot == host.report->incarnation() ||
+      host.report->stays_closed() ||
       (opening && opening->by_operator() && opening->store() == store)) {
     return;
   }
   keep_closed(model, host,
               "it was down when the store was restored, and may have been cordoned by an order "
               "that the store has lost");
-  if (host.stored->level() != host.report->patch_level() && !host.holds().has(Hold::kFailure)) {
-    keep_as_failed(model, host, "it went down by itself after a patch that the store has lost");
+  if (standing.is_untried() && host.stored->level() != host.report->patch_level() &&
+      !host.holds().has(Hold::kFailure)) {
+    keep_as_failed(model, host, "it went down in the soak of a patch that the store has lost");
   }
 }
 
@@ -57,6 +61,26 @@ void recall_failure(Model& model, const Host& host) {
   const bool is_news = standing.failed_at() > host.holds()[Hold::kFailure].stamp;
   if (standing.failure().empty() || !is_news) return;
   keep_as_failed(model, host, standing.failure());
+}
+
+void recall_untried_patch(Model& model, const Host& host) {
+  const wire::Standing& standing = host.report->past().standing();
+  if (standing.is_untried() && !model.jobs().contains(standing.roll()) &&
+      !has_untried_patch(host)) {
+    model.edit(host).untried_level = host.report->patch_level();
+  }
+}
+
+// A store that knows of the host's turn in that roll also knows whether its lock was released.
+void recall_run(Model& model, const Host& host) {
+  const wire::Standing& standing = host.report->past().standing();
+  const bool knows_of_turn =
+      host.stored->store() == model.leadership.store && model.jobs().contains(standing.roll()) &&
+      (host.attempt().job != standing.roll() || host.phase() >= Phase::LATCHING);
+  if (standing.patcher().empty() || knows_of_turn || !host.report->stays_closed()) return;
+  model.locked_hosts.insert(host.name());
+  model.judge_again(host);
+  model.outbox.forgotten_runs.emplace_back(HostId(host.name()), standing.patcher());
 }
 
 void recall_later_roll(Model& model, const Host& host) {
@@ -75,6 +99,8 @@ void recall_forgotten(Model& model, const Host& host) {
   recall_later_roll(model, host);
   recall_closing(model, host);
   recall_failure(model, host);
+  recall_untried_patch(model, host);
+  recall_run(model, host);
   doubt_unled_boot(model, host);
 }
 

@@ -78,6 +78,37 @@ TEST_P(Forgotten, ADeathInAnotherCellIsLeftToThatCell) {
   EXPECT_FALSE(rig.cell->vm(VmId("db")));
 }
 
+TEST_P(Forgotten, AnUntriedPatchIsSoakedBeforeAnotherHostGetsIt) {
+  rig.create("db", "r0h1", 16);
+  host.self.set_patch_level("new");
+  host.past.mutable_standing()->set_roll("lost");
+  host.past.mutable_standing()->set_is_untried(true);
+  go_back_to(Store(rig.store));
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 1 soak_s: 60");
+  rig.run(55s);
+  EXPECT_NE(rig.host("r0h1").patch_level(), "new");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST_P(Forgotten, ARunOfThePatchCommandHoldsUpAnUncordon) {
+  const Store earlier = rig.store;
+  rig.settings().patch_command = true;
+  rig.reboots_safe_hosts = false;
+  rig.elect();
+  rig.submit("kind: rolling hosts: 'r0h0'");
+  ASSERT_TRUE(rig.run_until([&] { return rig.host("r0h0").state() == api::patching; }));
+  rig.run(1s);
+  host.past.mutable_standing()->set_roll("job");
+  host.past.mutable_standing()->set_patcher("c0");
+  go_back_to(earlier);
+  rig.command("uncordon_host: 'r0h0'");
+  rig.run(5s);
+  EXPECT_TRUE(host.self.cordoned());
+  rig.cell->set_patch_locks({});
+  rig.run(5s);
+  EXPECT_FALSE(host.self.cordoned());
+}
+
 TEST(OldDisks, BringBackARollThatIsPausedIfALaterOneTookItsHostDown) {
   for (const std::string roll : {"job", "later"}) {
     Rig rig{1, 1, 2048, {.patch_command = true}};
@@ -93,18 +124,24 @@ TEST(OldDisks, BringBackARollThatIsPausedIfALaterOneTookItsHostDown) {
   }
 }
 
-TEST(Backups, LeaveClosedAHostThatNoLeaderReachedInItsBoot) {
-  Rig rig{1, 2, 2048};
-  for (auto& [name, host] : rig.hosts.hosts) host.past.set_recorded_boot(host.self.incarnation());
-  rig.run(1s);
-  rig.depose();
-  rig.hosts.power_off(rig.hosts["r0h0"]);
-  rig.hosts.power_on(rig.hosts["r0h0"]);
-  ++rig.store_id;
-  rig.elect();
-  rig.run(5s);
-  EXPECT_THAT(rig.host("r0h0").reason(), HasSubstr("was down when the store was restored"));
-  EXPECT_EQ(rig.host("r0h1").state(), api::in_service);
+TEST(NewStores, LeaveClosedAHostThatNoLeaderReachedInItsBoot) {
+  for (const bool is_emptied : {false, true}) {
+    Rig rig{1, 2, 2048};
+    for (auto& [name, host] : rig.hosts.hosts) {
+      host.past.set_recorded_boot(host.self.incarnation());
+      if (is_emptied) host.past.mutable_standing()->set_store(rig.store_id);
+    }
+    rig.run(1s);
+    rig.depose();
+    rig.hosts.power_off(rig.hosts["r0h0"]);
+    rig.hosts.power_on(rig.hosts["r0h0"]);
+    ++rig.store_id;
+    if (is_emptied) rig.store.clear();
+    rig.elect();
+    rig.run(5s);
+    EXPECT_THAT(rig.host("r0h0").reason(), HasSubstr("was down when the store was restored"));
+    EXPECT_EQ(rig.host("r0h1").state(), api::in_service);
+  }
 }
 
 }  // namespace

@@ -277,6 +277,7 @@ bool may_be_down_unrecorded(const Model& model, const Job& job, const Host& host
 
 void note_patch_began(Model& model, const Host& host) {
   host.watch.patch_began = true;
+  model.recheck_orders(host);
   if (host.attempt().patch_began_at > 0) return;
   model.edit(host).attempt.patch_began_at = model.unix_time();
   host.watch.saw_patch_begin = true;

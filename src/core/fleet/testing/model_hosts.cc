@@ -233,6 +233,7 @@ void ModelHosts::step() {
 
 wire::Report ModelHosts::report(const Host& host) const {
   wire::Report report = host.self;
+  report.set_restarts_vms(report.has_census());
   if (host.tells_past) *report.mutable_past() = host.past;
   for (const auto& [vm, image] : host.images) {
     *report.add_guests() = image.guest;

@@ -103,6 +103,7 @@ void CellWorker::follow_leadership() {
   }
   if (ours && !leader_ && leader.term > spent_) begin_leading(leader);
   if (leader_) {
+    if (signed_with_ != services_.credentials.context()) sign_term(leader);
     leader_->renew(leadership_->lease_end,
                    share_of_fleet(services_.options.max_in_flight, *leadership_, cell_));
   }
@@ -120,9 +121,19 @@ void CellWorker::begin_leading(const Leadership::Leader& leader) {
       CellLeader::Hooks{.on_loaded = [this] { greet_all(); },
                         .send_orders = std::bind_front(&CellWorker::send_orders, this),
                         .on_over = std::bind_front(&CellWorker::end_leading, this)});
-  term_proof_ = prove_term(services_.credentials, cell_, leader.term, leader.term_name);
+  sign_term(leader);
   challengers_.clear();
   leader_->load();
+}
+
+// A term can outlast a rotation, after which a proof by the old authority would prove nothing.
+void CellWorker::sign_term(const Leadership::Leader& leader) {
+  signed_with_ = services_.credentials.context();
+  wire::TermProof proof = prove_term(services_.credentials, cell_, leader.term, leader.term_name);
+  if (is_leading() && proof.certificates_pem() == term_proof_.certificates_pem()) return;
+  term_proof_ = std::move(proof);
+  for (auto& [host, caller] : callers_) caller = {caller.link, caller.since};
+  if (is_leading()) greet_all();
 }
 
 void CellWorker::end_leading(Term spent, const std::string& reason) {
@@ -155,7 +166,9 @@ void CellWorker::read_report(const Link& link) {
     return refuse_clone(*link, "has guests on another machine. If it is over, declare it dead");
   }
   if (leader_->is_superseded_in(report)) return challenge(*link, Term(report.highest_term()));
-  callers_.at(link->host).echoed = Term(report.highest_term());
+  Caller& caller = callers_.at(link->host);
+  caller.has_proof = report.highest_term() == term_proof_.term() && caller.proof_sent_from != 0 &&
+                     report.orders_sequence() >= caller.proof_sent_from;
   report = leader_->handle_report(std::move(report));
   lock.lock();
   link->spent.Swap(&report);
@@ -177,7 +190,8 @@ void CellWorker::challenge(const HostLink& link, Term term) {
 void CellWorker::send_orders(const HostId& host, wire::Orders orders) {
   const auto caller = callers_.find(host);
   if (caller == callers_.end()) return;
-  if (caller->second.echoed.value != orders.term()) *orders.mutable_term_proof() = term_proof_;
+  if (!caller->second.has_proof) *orders.mutable_term_proof() = term_proof_;
+  if (caller->second.proof_sent_from == 0) caller->second.proof_sent_from = orders.sequence();
   wire::ToAgent message;
   *message.mutable_orders() = std::move(orders);
   caller->second.link->channel->send_newest(message.SerializeAsString());

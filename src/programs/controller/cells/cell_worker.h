@@ -45,12 +45,15 @@ class CellWorker {
   struct Caller {
     Link link;
     Time since;
-    Term echoed;
+    // Orders may be dropped, so each has term_proof_ until the host has echoed one that had it.
+    uint64_t proof_sent_from = 0;
+    bool has_proof = false;
   };
 
   void follow_leadership();
   void begin_leading(const Leadership::Leader& leader);
   void end_leading(Term spent, const std::string& reason);
+  void sign_term(const Leadership::Leader& leader);
   void greet(const HostLink& link);
   void greet_all();
   void read_report(const Link& link);
@@ -73,7 +76,8 @@ class CellWorker {
   Term spent_;
   std::unordered_map<HostId, Caller> callers_;
   wire::TermProof term_proof_;
-  std::set<HostId> challengers_;  // of this term, without proof
+  std::shared_ptr<const void> signed_with_;  // the credentials' context, which a reload replaces
+  std::set<HostId> challengers_;             // of this term, without proof
 };
 
 }  // namespace ferry::controller

@@ -68,6 +68,27 @@ void PatchLocks::look_for_runs(std::vector<HostId> hosts) {
   });
 }
 
+void PatchLocks::recall(const HostId& host, const std::string& owner) {
+  const MutexLock lock(mutex_);
+  recalled_.insert(host.value);
+  const auto hosts = std::make_shared<Hosts>(*held_);
+  hosts->insert(host.value);
+  held_ = hosts;
+  const Sighting run{host, 0, now(), owner == owner_, owner + "\n" + kNoHeading};
+  loop_.post([this, run] {
+    keys_.try_emplace(prefix_ + run.host.value + " ", run);
+    soon_.after(0s, [this] { std::ignore = take_turn(); });
+    const MutexLock again(mutex_);
+    recalled_.erase(run.host.value);
+  });
+}
+
+void PatchLocks::publish(Hosts hosts) {
+  const MutexLock lock(mutex_);
+  hosts.insert(recalled_.begin(), recalled_.end());
+  held_ = std::make_shared<Hosts>(std::move(hosts));
+}
+
 void PatchLocks::lock(HostId host, OnLocked on_locked, const std::string& heading) {
   const Waiter waiter{std::move(on_locked), heading.empty() ? owner_ : owner_ + "\n" + heading};
   loop_.post([this, host = std::move(host), waiter] {
@@ -236,13 +257,13 @@ Result<> PatchLocks::take_turn() {
 
   std::vector<Claim> claims = find_claims();
   const Result<> shared = is_for_patches() ? share_runs(*entries, claims) : Result<>();
-  const auto hosts = std::make_shared<Hosts>();
-  for (const auto& [key, sighting] : keys_) hosts->insert(sighting.host.value);
-  for (const auto& [host, waiter] : waiting_) hosts->insert(host.value);
+  Hosts hosts;
+  for (const auto& [key, sighting] : keys_) hosts.insert(sighting.host.value);
+  for (const auto& [host, waiter] : waiting_) hosts.insert(host.value);
+  publish(std::move(hosts));
   {
     const MutexLock lock(mutex_);
     looked_at_ = start;
-    held_ = hosts;
   }
   if (!shared) return shared;
 
@@ -322,7 +343,7 @@ Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
   const auto committed = store_.commit(transaction);
   if (!committed) return fail(committed.error());
   if (!committed->succeeded) return fail("another controller wrote first");
-  const auto still_held = std::make_shared<Hosts>(*held());
+  Hosts still_held = *held();
   for (const Claim& claim : claims) {
     if (is_wanted(claim)) {
       const auto waiter = waiting_.extract(claim.host);
@@ -331,11 +352,10 @@ Result<> PatchLocks::claim(const std::vector<Claim>& claims) {
           .host = claim.host, .first_seen = now(), .is_ours = true, .value = waiter.mapped().value};
       waiter.mapped().on_locked(claim.lock);
     } else if (count_keys(claim.host) <= 1 && !waiting_.contains(claim.host)) {
-      still_held->erase(claim.host.value);
+      still_held.erase(claim.host.value);
     }
   }
-  const MutexLock lock(mutex_);
-  held_ = still_held;
+  publish(std::move(still_held));
   return {};
 }
 

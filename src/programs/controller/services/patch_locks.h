@@ -41,6 +41,10 @@ class PatchLocks {
 
   // Finds the runs that an earlier process began here. The store may have forgotten them.
   void look_for_runs(std::vector<HostId> hosts);
+  // Locks a host that remembers a run of `owner`'s, as if that key had been seen in an earlier
+  // store.
+  void recall(const HostId& host, const std::string& owner);
+  const std::string& owner() const { return owner_; }
 
   // Takes the place of an earlier call for that host which is still waiting. `heading` is what the
   // text of that run's failure would begin with.
@@ -89,6 +93,7 @@ class PatchLocks {
   Sightings sightings_of(const std::vector<store::Entry>& stored) const;
   Result<> write_forgotten_keys(Sightings& keys);
   void witness();
+  void publish(Hosts hosts);
   std::vector<Claim> find_claims();
   size_t count_keys(const HostId& host) const;
   std::string failure_file_in_memory(const HostId& host) const;
@@ -110,6 +115,7 @@ class PatchLocks {
   mutable Mutex mutex_;
   std::shared_ptr<const Runs> runs_ FERRY_GUARDED_BY(mutex_) = std::make_shared<Runs>();
   std::shared_ptr<const Hosts> held_ FERRY_GUARDED_BY(mutex_) = std::make_shared<Hosts>();
+  Hosts recalled_ FERRY_GUARDED_BY(mutex_);  // on their way to keys_
   Time looked_at_ FERRY_GUARDED_BY(mutex_) = Time::min();
 };
 
