@@ -28,21 +28,23 @@ def check():
     text = lambda data: base64.b64encode(data).decode()
     numbers = iter(range(60))
 
-    def blames_the_disks():
+    def verdict():
         with contextlib.suppress(OSError):
             for number in numbers:
                 store.call(
                     "s0", "kv/put", {"key": text(b"big%d" % number), "value": text(b"x" * 2**19)}
                 )
         print(said := states(store), file=sys.stderr)
-        return "disks are gone" in said
+        return ("disks are gone" in said or said.count("enlarge that tmpfs") > 1) and said
 
-    is_blamed = within(40, blames_the_disks)
+    said = within(40, verdict) or ""
     for name in store.addresses:
         system.run("mount", "-o", "remount,size=200m", str(sandbox.ROOT / name))
-    if is_blamed:
-        store.check_whole()
+    store.check_whole()
+    if "disks are gone" in said:
         return "the tmpfs was full and every disk sound, but status said that a majority of the disks are gone, and to recover"
+    if not said and "control" not in sys.argv:
+        return "the tmpfs was full, and status did not say so"
 
 
 main(check)

@@ -7,6 +7,7 @@
 #include <sys/statfs.h>
 
 #include <cstdlib>
+#include <limits>
 
 namespace ferry::store_member {
 namespace {
@@ -32,9 +33,19 @@ void remove_abandoned_folders(const std::filesystem::path& root) {
 
 }  // namespace
 
-Result<MemoryFolder> MemoryFolder::make() {
+std::string MemoryFolder::root() {
   const char* named = std::getenv("FERRY_STORE_MEMORY");
-  const std::string root = named != nullptr ? named : "/dev/shm";
+  return named != nullptr ? named : "/dev/shm";
+}
+
+uint64_t MemoryFolder::room() {
+  struct statfs about{};
+  const bool has_limit = ::statfs(root().c_str(), &about) == 0 && about.f_blocks > 0;
+  return has_limit ? about.f_bavail * about.f_bsize : std::numeric_limits<int64_t>::max();
+}
+
+Result<MemoryFolder> MemoryFolder::make() {
+  const std::string root = MemoryFolder::root();
   struct statfs kind{};
   if (::statfs(root.c_str(), &kind) != 0) return fail_with_errno("can't use " + root);
   if (kind.f_type != TMPFS_MAGIC) {

@@ -14,6 +14,8 @@ class MemoryFolder {
  public:
   // It first removes any that a killed process of this user has left there.
   static Result<MemoryFolder> make();
+  static std::string root();
+  static uint64_t room();  // the bytes that are free there
 
   MemoryFolder(MemoryFolder&& other) noexcept = default;
   ~MemoryFolder();
