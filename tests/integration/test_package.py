@@ -132,6 +132,16 @@ def test_going_back_is_refused_while_a_guest_needs_this_release(tree, tmp_path):
     assert (root / "usr/bin/ferry-agent").exists()
     assert (root / "run/ferry/format").read_text() == "3\n"
     (guest / "needs-0.4").unlink()
+    guest.rmdir()
+
+    (settings := root / "etc/ferry/controller.toml").parent.mkdir(parents=True, exist_ok=True)
+    for line in ("events-kept = 100_000", 'unmovable-command = "true"', "store = ["):
+        settings.write_text(f'listen = "10.0.0.1:7700" # ours\n{line}\n')
+        done = unpack(tmp_path / "old.deb")
+        assert done.returncode != 0 and f"controller.toml:2:{line}" in done.stderr
+        assert not list(guest.parent.iterdir())
+    settings.write_text('events-kept = 100000\nstore = ["a:1", "b:1"]\n')
+    guest.mkdir()
     assert unpack(tmp_path / "old.deb").returncode == 0
 
 

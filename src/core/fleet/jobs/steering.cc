@@ -241,7 +241,8 @@ Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews
         (std::ssize(news.parts()) >= job.record->view().cells_size() ||
          job.state() == api::Job::cancelled ||
          std::ranges::any_of(parts, &api::Job::whole_has_ended));
-    if (is_over && !job.is_over()) {
+    if (is_over && (!job.is_over() || job.record->owes_its_end())) {
+      model.edit(job).clear_owes_its_end();
       model.edit(job).mutable_view()->set_whole_has_ended(true);
       if (!news.has_whole()) return {};
       *model.edit(job).mutable_view()->mutable_whole() = news.whole();
@@ -249,6 +250,7 @@ Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews
     }
     return {};
   }
+  if (job.has_other_parts() && !job.record->owes_its_end()) model.edit(job).set_owes_its_end(true);
   job.watch.other_parts = {news.parts().begin(), news.parts().end()};
   job.watch.other_parts.erase(model.leadership.cell.value);
   job.watch.other_rolls_doubt = news.other_rolls_doubt();
