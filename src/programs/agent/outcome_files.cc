@@ -9,8 +9,10 @@ std::vector<wire::Outcome> read_outcomes(const std::filesystem::path& folder) {
   std::error_code ignored;
   for (const auto& file : std::filesystem::directory_iterator(folder, ignored)) {
     wire::Outcome outcome;
-    if (file.is_regular_file(ignored) && outcome.ParseFromString(read_file(file).value_or("")) &&
-        outcome.id() == file.path().filename()) {
+    const Result<std::string> text =
+        file.is_regular_file(ignored) || ignored ? read_file(file) : "";
+    if (!text) continue;  // it may tell of a loss, and the next agent may be able to read it
+    if (outcome.ParseFromString(*text) && outcome.id() == file.path().filename()) {
       outcomes.push_back(std::move(outcome));
     } else {
       std::filesystem::remove(file, ignored);

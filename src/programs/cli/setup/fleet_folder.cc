@@ -262,7 +262,8 @@ void rotate_fleet_folder(const fs::path& folder, RotationStep step) {
     const Certificate& issuer = kind == "hosts" ? authorities.root : authorities.control;
     std::error_code none;
     for (const auto& member : fs::directory_iterator(folder / kind, none)) {
-      const auto held = Certificate::read_all(member.path() / "cert.pem");
+      const auto held = Certificate::parse_all(
+          must(read_file_if_present(member.path() / "cert.pem")).value_or(""));
       std::optional<Certificate> made;
       if (signs && !held.empty() && kind == "hosts") {
         made = issuer.renew(held[0]);

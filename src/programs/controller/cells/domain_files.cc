@@ -40,8 +40,10 @@ DomainFiles::~DomainFiles() {
 
 Result<std::string> DomainFiles::changed_offer() const {
   if (offer_.empty()) return "";
-  const wire::DomainXml edited{read_file(folder_ / kLive).value_or(""),
-                               read_file(folder_ / kDefinition).value_or("")};
+  const auto live = read_file(folder_ / kLive);
+  const auto definition = read_file_if_present(folder_ / kDefinition);
+  if (!live || !definition) return fail(live ? definition.error() : live.error());
+  const wire::DomainXml edited{*live, definition->value_or("")};
   if (edited == wire::xml_in_offer(offer_)) return "";
   return wire::change_offer(offer_, edited);
 }
