@@ -3,19 +3,21 @@
 Every host is heard, and every host's disk is intact. A guest that was created after the backup gets 404, with
 no concern. With `older`, the guest is in the backup, and is `presumed_lost` for good.
 With `killed` only its process is killed, which its host remembers, and it gets 404 all the same.
+With `leaving` its move had begun, so its host can't tell by itself that it died there.
 With `control` nothing is restored. Promises: P6, P30 and P116.
 """
 
 import sys
 import time
 
+from admitted_rig import HeldFleet
 from fleet import Fleet, main, until, within
 
 from tests.lab import sandbox
 
 
 def check():
-    fleet = Fleet()
+    fleet = HeldFleet(["prepare"]) if "leaving" in sys.argv else Fleet()
     fleet.start()
     member, backup = fleet.controllers["c0"], str(sandbox.ROOT / "backup.db")
     state = lambda: (answer := fleet.call("GET", "/v1/vms/db"))[1].get("state") or answer[0]
@@ -25,8 +27,11 @@ def check():
     if "older" not in sys.argv:
         fleet.boot("db", "r0h0")
     time.sleep(2)
+    if "leaving" in sys.argv:
+        fleet.move("db", "r0h1")
     assert fleet.hosts["r0h0"].kill_guest() if "killed" in sys.argv else fleet.reboot("r0h0")
     until(lambda: state() == "lost", "the loss", 60)
+    within(10, lambda: (fleet.hosts["r0h0"].ask() or {}).get("deaths"))
     member.stop_store()
     assert "control" in sys.argv or member.ask_store("recover", "--from", backup).returncode == 0
     member.boot()

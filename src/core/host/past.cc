@@ -78,6 +78,7 @@ void Past::note_orders(const wire::Orders& orders, const std::string& cell) {
   past_.set_recorded_boot(orders.incarnation());
   if (orders.has_standing()) has_news |= note_standing(orders.standing());
   for (const wire::Relabelling& order : orders.relabel()) has_news |= note_relabelling(order);
+  for (const wire::Past::End& end : orders.note_deaths()) has_news |= note_death(end);
   for (const std::string& vm : orders.forget_deaths()) has_news |= forget_death(vm);
   if (has_news) save(/*is_urgent=*/is_first);
 }
@@ -99,6 +100,15 @@ bool Past::note_relabelling(const wire::Relabelling& order) {
     return false;
   }
   (known == all.end() ? *all.Add() : *known) = order;
+  return true;
+}
+
+bool Past::note_death(const wire::Past::End& end) {
+  const auto is_it = [&](const wire::Past::End& one) {
+    return one.vm() == end.vm() && one.has_spec();
+  };
+  if (!end.has_spec() || std::ranges::any_of(past_.ends(), is_it)) return false;
+  *past_.add_ends() = end;
   return true;
 }
 

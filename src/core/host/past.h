@@ -25,6 +25,7 @@ class Past {
   void add(wire::Past::End end);
   bool note_standing(wire::Standing standing);
   bool note_relabelling(const wire::Relabelling& order);
+  bool note_death(const wire::Past::End& end);
   bool forget_death(const std::string& vm);
   double apply_labels(wire::VmSpec& spec) const;  // returns their date, or 0
   void save(bool is_urgent);

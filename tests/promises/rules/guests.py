@@ -166,16 +166,39 @@ def a_guest_is_where_it_is_shown(h):
 
 
 def is_only_in_a_backup(h, first, view):
-    """A backup was restored between the two views, and the guest's last host can't know of its death:
-    the guest went with its power, or it has lost its disk since."""
+    """A backup was restored between the two views, and no running machine can have a record of the death.
+
+    That is so if the guest's last host has lost its disk since, or has no power. Or it lost power before
+    it could note the guest as a resident, and no calm has let a leader tell it of the death.
+    """
+
+    def was_resident(life, time):
+        moves = (views[-1].item for views in h.views["migration"].values())
+        return life["created"] < time - 5 and not any(
+            move["vm"] == view.item["id"]
+            and move.get("started_at", 0) < time + 5
+            and time - 5 < (move.get("ended_at") or time)
+            for move in moves
+        )
+
+    def was_told():
+        losses = [loss["began"] for loss in h.entries["loss"] if loss["began"] > first.asked]
+        return any(first.answered < calm["began"] < min(losses) for calm in h.entries["calm"])
 
     def left_no_trace(life):
-        host = life["host"]
-        return h.all_records_lost(host, life["last_seen"], view.answered) or any(
-            there(life, fault["began"] - 0.2, fault["began"] - 0.2)
-            and maybe_there(life, fault["began"], fault["landed"])
-            for fault in h.faults["power_off", host]
+        cuts = h.faults["power_off", life["host"]]
+        is_off = any(cut["began"] < view.answered and view.asked < cut["ended"] + 3 for cut in cuts)
+        went_unnoted = any(
+            there(life, cut["began"] - 0.2, cut["began"] - 0.2)
+            and maybe_there(life, cut["began"], cut["landed"])
+            and (
+                "mixed" in h.fleet["extras"]
+                or not (was_resident(life, cut["began"]) or was_told())
+                or is_off
+            )
+            for cut in cuts
         )
+        return went_unnoted or h.all_records_lost(life["host"], life["last_seen"], view.answered)
 
     return (
         view.item["state"] == "presumed_lost"
