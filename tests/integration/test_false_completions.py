@@ -131,7 +131,7 @@ def test_a_host_boots_with_the_outcome_of_an_earlier_guest_of_that_name():
     fleet.second_web_at = time.time()
     fleet.split(fleet.create("web", fleet.c, NEW_MIB), fleet.d)
     fleet.heal(off)
-    fleet.await_host(fleet.a, "cordoned")  # since it was down when the store was lost
+    fleet.await_host(fleet.a, "safe_to_reboot")  # cordoned, as it was down when the store was lost
     fleet.api.insist("POST", f"/v1/hosts/{fleet.a.name}/uncordon", {})
     fleet.await_host(fleet.a, "in_service")
     fleet.survives("web", fleet.c, fleet.d)
