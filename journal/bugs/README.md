@@ -3,14 +3,12 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (8)
+## Open (6)
 | | |
 | --- | --- |
 | [jobs-restore-forgets-an-untried-canary](jobs-restore-forgets-an-untried-canary.md) | after a restore, nobody knew whether a host's patch had been proven |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
-| [libvirt-dry-run-misses-a-namesake](libvirt-dry-run-misses-a-namesake.md) | a dry run counts on a host that will refuse the VM for a namesake |
-| [libvirt-failed-flush-outlasts-its-source](libvirt-failed-flush-outlasts-its-source.md) | a move never ends once its destination has failed to flush a TPM or UEFI variables |
 | [host-without-landlock-draws-every-guest](memory-host-without-landlock-draws-every-guest.md) | a host that can start no model guest is chosen for each new one |
 | [hung-data-disk-refuses-every-guest](memory-hung-data-disk-refuses-every-guest.md) | while the disk above a host's data folder hangs, no model guest can move there |
 | [other-program-takes-a-sparse-guests-room](memory-other-program-takes-a-sparse-guests-room.md) | a partly touched guest's reservation is not safe from other programs |
@@ -26,7 +24,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (485)
+## Fixed (528)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -131,7 +129,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-exit-4-after-a-change](api-exit-4-after-a-change.md) | `ferry` exited with 4, "nothing changed", from commands that had changed something |
 | [api-job-shows-a-mode-it-lacks](api-job-shows-a-mode-it-lacks.md) | a job that named no mode was shown as post-copy, and moved by hybrid |
 | [api-key-accepts-another-mode](api-key-accepts-another-mode.md) | a job's key was accepted for a request with another mode |
+| [api-list-hides-an-unheard-hosts-guests](api-list-hides-an-unheard-hosts-guests.md) | after a restore, lists lacked an unheard host's guests without a word |
 | [api-list-leaves-out-an-unheard-host](api-list-leaves-out-an-unheard-host.md) | `GET /v1/hosts?selector=` said nothing of a host whose labels were not known |
+| [api-list-shows-an-old-safe](api-list-shows-an-old-safe.md) | a list called a host safe to reboot that was already rebooting |
 | [api-older-leader-overlooks-a-uid](api-older-leader-overlooks-a-uid.md) | a leader of 0.4.0 overlooked the uid of a VM that was to start again |
 | [api-one-key-starts-two-jobs](api-one-key-starts-two-jobs.md) | two requests with one key both started |
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
@@ -164,13 +164,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-abort-says-too-late](cli-abort-says-too-late.md) | `ferry migration abort` said that the guest had been handed over, of a move that was aborted or lost |
 | [cli-empty-flag](cli-empty-flag.md) | an empty flag lifted a restriction |
 | [cli-empty-list-of-hosts](cli-empty-list-of-hosts.md) | a list that named no host let a filter choose among all |
+| [cli-explain-advises-moving-a-lost-guest](cli-explain-advises-moving-a-lost-guest.md) | `ferry migration explain` advised moving a guest that was lost |
 | [cli-filter-of-a-change](cli-filter-of-a-change.md) | a command that changes things took a list's filter and ignored it |
 | [cli-inventory-counts-what-is-gone](cli-inventory-counts-what-is-gone.md) | the inventory had guests that had shut down and hosts that were dead |
+| [cli-job-list-leaves-out-the-selector](cli-job-list-leaves-out-the-selector.md) | an evacuation of one rack was listed as "evacuate all" |
 | [cli-leading-zero-is-octal](cli-leading-zero-is-octal.md) | a number with a leading zero was read as octal |
 | [cli-loss-at-a-restart-is-never-paged](cli-loss-at-a-restart-is-never-paged.md) | a guest that was lost while the announcing controller restarted got no concern event |
 | [cli-outage-is-not-posted-again](cli-outage-is-not-posted-again.md) | a webhook was told that an outage of the store had cleared, and never of the outage |
 | [cli-plan-counts-on-a-closed-host](cli-plan-counts-on-a-closed-host.md) | `ferry plan` said that a roll fitted, which a dry run refused |
 | [cli-presumed-loss-is-enrolled](cli-presumed-loss-is-enrolled.md) | a guest that was presumed lost was said to be enrolled |
+| [cli-report-is-wrong](cli-report-is-wrong.md) | a job's report was wrong or incomplete in eight ways |
 | [cli-revoke-trusts-a-comment](cli-revoke-trusts-a-comment.md) | `ferry keys revoke` took a comment for a revocation |
 | [cli-small-slips](cli-small-slips.md) | the command took impossible dates, windows and waits |
 | [cli-undo-lifts-another-revocation](cli-undo-lifts-another-revocation.md) | `ferry keys revoke --undo` lifted a second host's revocation |
@@ -179,6 +182,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [config-check-passes-a-bad-file](config-check-passes-a-bad-file.md) | `ferry-check-config` passed files that stop a program |
 | [config-toml-is-read-as-ini](config-toml-is-read-as-ini.md) | a `#` inside quotes cut a command short, and the rest was run |
 | [controller-after-move-command-is-overtaken](controller-after-move-command-is-overtaken.md) | a guest's later moves overtook its after-move command |
+| [controller-hung-disk-freezes-the-api](controller-hung-disk-freezes-the-api.md) | a hung disk froze the API during an outage of the store |
 | [controller-leader-without-a-move-command-skips-it](controller-leader-without-a-move-command-skips-it.md) | a new leader ignored the commands around moves |
 | [controller-memory-grows](controller-memory-grows.md) | a controller's memory was still growing after half an hour of chaos |
 | [controller-misses-an-install](controller-misses-an-install.md) | a controller with old files kept a removed token and brought a retired authority back, and nothing said so |
@@ -193,12 +197,22 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [dashboard-start-follows-an-old-plan](dashboard-start-follows-an-old-plan.md) | Start moved a guest under the words "No guest would move" |
 | [dashboard-wrong-words](dashboard-wrong-words.md) | several pages misread a right answer |
 | [deleted-guest-not-judged-after-resync](deleted-guest-not-judged-after-resync.md) | a leader went on seeking a deleted guest after its last host was heard |
+| [deploy-attach-volumes-gives-two-disks-one-path](deploy-attach-volumes-gives-two-disks-one-path.md) | the example `attach-volumes` could give two disks one path |
+| [deploy-check-host-fails-a-sound-host](deploy-check-host-fails-a-sound-host.md) | the example `check-host` failed a sound host |
+| [deploy-patch-host-succeeds-without-its-mirror](deploy-patch-host-succeeds-without-its-mirror.md) | the example `patch-host` succeeded with nothing upgraded |
+| [deploy-patch-host-upgrades-a-host-that-has-a-vm](deploy-patch-host-upgrades-a-host-that-has-a-vm.md) | the example `patch-host` upgraded a host on which a VM had started |
+| [deploy-repeated-start-runs-outside-ferry](deploy-repeated-start-runs-outside-ferry.md) | a VM that was defined again while its enrolment waited ran outside Ferry |
+| [deploy-start-vm-starts-a-second-copy](deploy-start-vm-starts-a-second-copy.md) | `start-vm` started a second copy of a VM that ran on another host |
 | [election-blocks-a-lost-guests-deletion](election-blocks-a-lost-guests-deletion.md) | after an election, a lost guest could not be deleted if its host had been declared dead |
 | [election-late-heartbeat](election-late-heartbeat.md) | a late heartbeat let two controllers answer as the leader of one cell |
 | [enrolment-needs-room-twice](enrolment-needs-room-twice.md) | a domain could not be enrolled where it ran unless the host had room for a second copy |
 | [events-abort-has-no-migration](events-abort-has-no-migration.md) | a move's events did not say who aborted it |
+| [events-election-announces-a-second-handover](events-election-announces-a-second-handover.md) | an election announced a handover that was long over |
+| [events-host-changes-unannounced-in-an-election](events-host-changes-unannounced-in-an-election.md) | no event said that a host had returned during an election |
 | [events-job-completes-too-soon](events-job-completes-too-soon.md) | a job was announced as completed when one of its cells was done |
+| [events-lack-a-confirmed-request](events-lack-a-confirmed-request.md) | one controller's events lacked what another had shown |
 | [events-moves-push-out-the-audit-trail](events-moves-push-out-the-audit-trail.md) | a large roll pushed out the entry of who began it, and fewer events were kept than asked |
+| [events-verified-guest-is-deleted-twice](events-verified-guest-is-deleted-twice.md) | a guest that had been verified got two `deleted` events |
 | [fleet-gauge-safe-in-mid-patch](fleet-gauge-safe-in-mid-patch.md) | an agent's gauge called its host safe to reboot while its patch command ran |
 | [fleet-requests-forgotten](fleet-requests-forgotten.md) | a verification, its result, and the settlement of a conflict were undone by an election |
 | [flipped-tag-empties-a-record](flipped-tag-empties-a-record.md) | one flipped bit got round a record's seal |
@@ -329,6 +343,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-destroy-shows-as-lost](libvirt-destroy-shows-as-lost.md) | a `virsh destroy` whose libvirtd dies just after its signal shows as `lost` |
 | [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
 | [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
+| [libvirt-dry-run-misses-a-namesake](libvirt-dry-run-misses-a-namesake.md) | a dry run counted on a host that would refuse the VM for a namesake |
 | [libvirt-dry-run-moves-an-enrolled-vm](libvirt-dry-run-moves-an-enrolled-vm.md) | a dry run fitted an enrolled VM whose every move was aborted |
 | [libvirt-dry-run-plans-an-impossible-move](libvirt-dry-run-plans-an-impossible-move.md) | a dry run planned moves that always failed |
 | [libvirt-dump-in-a-handover](libvirt-dump-in-a-handover.md) | a `virsh dump` that waits out an aborted handover left the VM paused |
@@ -336,12 +351,15 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-enrolled-at-home-is-only-presumed-lost](libvirt-enrolled-at-home-is-only-presumed-lost.md) | a VM that died with its host was said to be probably where it was |
 | [libvirt-enrolled-flush-is-ignored](libvirt-enrolled-flush-is-ignored.md) | an enrolled VM moved although a disk's flush had failed |
 | [libvirt-enrolled-hang-is-not-shown](libvirt-enrolled-hang-is-not-shown.md) | an enrolled VM whose QEMU hung was shown as running |
+| [libvirt-enrolled-vm-dies-with-its-old-qemu](libvirt-enrolled-vm-dies-with-its-old-qemu.md) | a split VM that was enrolled as it ran was lost if its old QEMU ended |
 | [libvirt-enrolled-vm-pages](libvirt-enrolled-vm-pages.md) | a healthy enrolled VM raised a critical concern, and `ferry plan` counted on moving it |
 | [libvirt-enrolment-by-postcopy](libvirt-enrolment-by-postcopy.md) | enrolling a domain with `virsh migrate --postcopy` destroyed the VM |
 | [libvirt-enrolment-counts-memory-twice](libvirt-enrolment-counts-memory-twice.md) | `ferry enrol` found no room for domains on their own host |
 | [libvirt-enrolment-fails-late](libvirt-enrolment-fails-late.md) | a VM whose enrolling migration failed at its end was shown on the wrong host, and then as shut down |
+| [libvirt-enrolment-ignores-a-volumes-owner](libvirt-enrolment-ignores-a-volumes-owner.md) | a domain was enrolled although libvirt would give its volume to root |
 | [libvirt-example-detaches-the-wrong-pool](libvirt-example-detaches-the-wrong-pool.md) | after a restore, `attach-volumes` stopped the pool where the VM ran |
 | [libvirt-failed-enrolment](libvirt-failed-enrolment.md) | a VM that ran on was announced as lost when its enrolment was interrupted |
+| [libvirt-failed-flush-outlasts-its-source](libvirt-failed-flush-outlasts-its-source.md) | a move never ended once its destination had failed to flush a TPM or UEFI variables |
 | [libvirt-failed-write-passes-for-flushed](libvirt-failed-write-passes-for-flushed.md) | a move completed although its destination had failed to write a TPM's state or UEFI variables |
 | [libvirt-full-tmp-keeps-the-disks](libvirt-full-tmp-keeps-the-disks.md) | with /tmp full, a VM could not run again after an aborted move |
 | [libvirt-guard-holds-a-host-up](libvirt-guard-holds-a-host-up.md) | the guard of a handover hung libvirtd, kept VMs on their host, or outlasted its move |
@@ -353,10 +371,14 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-late-answer-kills-an-enrolled-vm](libvirt-late-answer-kills-an-enrolled-vm.md) | a libvirtd that restarted while QEMU was slow to obey Ferry ended the VM |
 | [libvirt-lease-is-lost](libvirt-lease-is-lost.md) | a lock manager holds no lease for a VM that Ferry has created or moved |
 | [libvirt-live-change-meets-the-stop](libvirt-live-change-meets-the-stop.md) | a live change that libvirt confirms just before the stop is lost in the move |
+| [libvirt-long-cut-leaves-a-tpm](libvirt-long-cut-leaves-a-tpm.md) | a destination kept a TPM's state if its source was unheard for a minute |
 | [libvirt-long-xml-silences-a-host](libvirt-long-xml-silences-a-host.md) | a VM with more than 1 MiB of XML had its host's reports refused |
+| [libvirt-lost-vm-loses-cached-writes](libvirt-lost-vm-loses-cached-writes.md) | deleting a lost VM lost what its QEMU had cached |
 | [libvirt-macvtap-stays-down](libvirt-macvtap-stays-down.md) | a VM with a macvtap card has no network after its move or its creation |
 | [libvirt-managed-save](libvirt-managed-save.md) | a VM was started beside an old managed save of itself |
 | [libvirt-memory-binding-is-lost](libvirt-memory-binding-is-lost.md) | a domain's `<numatune>` did not bind its RAM |
+| [libvirt-missed-reboot-holds-too-briefly](libvirt-missed-reboot-holds-too-briefly.md) | a `virsh reboot` that Ferry had missed held an enrolled VM for only 5 minutes |
+| [libvirt-missing-guards-fail-open](libvirt-missing-guards-fail-open.md) | hosts took VMs whose QEMU runs as root, and moved VMs under sanlock |
 | [libvirt-move-erases-the-console-log](libvirt-move-erases-the-console-log.md) | every move, even an aborted one, erased a VM's console log |
 | [libvirt-move-kills-a-vm-without-disks](libvirt-move-kills-a-vm-without-disks.md) | a move ended the QEMU of a paused VM that had been enrolled by migration, or dumped |
 | [libvirt-move-leaves-things-behind](libvirt-move-leaves-things-behind.md) | a host kept a TPM's secrets or a definition of a VM that it did not run, or lacked that of one that had died there |
@@ -379,6 +401,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-resized-while-suspended](libvirt-resized-while-suspended.md) | a suspended VM could never move once its disk was grown, for a false reason |
 | [libvirt-resume-loses-writes](libvirt-resume-loses-writes.md) | `virsh resume` on a move's waiting copy made the moved VM lose disk writes |
 | [libvirt-revert-ends-a-vm](libvirt-revert-ends-a-vm.md) | `virsh snapshot-revert` ended a VM, or had a running one called lost |
+| [libvirt-revert-to-another-size](libvirt-revert-to-another-size.md) | a revert to a snapshot with another size of memory ended the VM, and failed |
 | [libvirt-rollback-of-an-early-snapshot](libvirt-rollback-of-an-early-snapshot.md) | a rollback in a VM's definition was undone, if its snapshot was taken just after a move |
 | [libvirt-rollback-undone](libvirt-rollback-undone.md) | a move undid a rollback in a VM's definition |
 | [libvirt-rom-size-is-found-after-the-stop](libvirt-rom-size-is-found-after-the-stop.md) | a ROM or firmware of another size was refused only after the VM had stopped |
@@ -411,6 +434,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-waiting-command-kills-an-enrolled-vm](libvirt-waiting-command-kills-an-enrolled-vm.md) | a command that waited in a handover ended an enrolled VM's QEMU |
 | [libvirt-waiting-command](libvirt-waiting-command.md) | a command that had waited out a refused handover ended the VM, or left its definition on an old disk |
 | [libvirt-waiting-enrolment-is-lost](libvirt-waiting-enrolment-is-lost.md) | a running VM is announced as lost if the host that it is enrolled on reboots before it arrives |
+| [libvirt-watchdog-at-the-stop](libvirt-watchdog-at-the-stop.md) | a move ran a VM again that its watchdog had paused as it was saved |
 | [arriving-guest-takes-its-memory-twice](memory-arriving-guest-takes-its-memory-twice.md) | a split guest without huge pages took nearly twice its size |
 | [enrolled-vms-room-is-given-away](memory-enrolled-vms-room-is-given-away.md) | a host gave a guest the memory that a running domain had yet to touch |
 | [moved-guest-grows-and-kills-a-resident](memory-moved-guest-grows-and-kills-a-resident.md) | a host took a guest for whose untouched pages it had no room |
@@ -432,17 +456,21 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-election-fails-a-host-of-a-silent-rack](rolls-election-fails-a-host-of-a-silent-rack.md) | a new leader failed a host that was away with its whole rack |
 | [rolls-election-forgets-a-hosts-speed](rolls-election-forgets-a-hosts-speed.md) | a slow canary passed after an election |
 | [rolls-election-shortens-the-longest-patch](rolls-election-shortens-the-longest-patch.md) | a roll began a patch that could not end in its window |
+| [rolls-failed-roll-clears-its-canary](rolls-failed-roll-clears-its-canary.md) | the end of a failed roll made its untried canary an ordinary host |
 | [rolls-finished-cell-is-not-watched](rolls-finished-cell-is-not-watched.md) | a cell that had ended its part saw no harm while the job ran on |
 | [rolls-firmware-that-silences-a-rack-reaches-two](rolls-firmware-that-silences-a-rack-reaches-two.md) | firmware that cut off its rack was given to a second rack |
+| [rolls-first-patch-outlasts-the-window](rolls-first-patch-outlasts-the-window.md) | a roll began its first patch just before its window closed |
 | [rolls-flapping-rack-is-not-set-aside](rolls-flapping-rack-is-not-set-aside.md) | a roll began hosts in a rack that was known to flap |
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
 | [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |
 | [rolls-job-gives-up-on-room-that-is-briefly-away](rolls-job-gives-up-on-room-that-is-briefly-away.md) | a job said "fits nowhere" of a cell that was not steady |
 | [rolls-never-canary-guest-goes-to-a-canary](rolls-never-canary-guest-goes-to-a-canary.md) | a guest with `never_canary` was the first on an unproven patch |
 | [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
+| [rolls-one-proof-opens-every-cell](rolls-one-proof-opens-every-cell.md) | one proven host let a host of every cell be patched |
 | [rolls-other-moves-restart-an-empty-canarys-soak](rolls-other-moves-restart-an-empty-canarys-soak.md) | any move in the cell started an empty canary's soak again |
 | [rolls-paused-roll-fails-a-waiting-host](rolls-paused-roll-fails-a-waiting-host.md) | a pause used up a host's patch deadline |
 | [rolls-plan-counts-a-notice-twice](rolls-plan-counts-a-notice-twice.md) | `ferry plan` counted a notice once for each cell |
+| [rolls-rescue-frees-a-canarys-place](rolls-rescue-frees-a-canarys-place.md) | an urgent evacuation of a canary let the next host be patched |
 | [rolls-restored-roll-skips-its-soaks](rolls-restored-roll-skips-its-soaks.md) | a restored roll soaked no host that was patched after its backup |
 | [rolls-roll-fails-for-the-room-of-a-discarded-canary](rolls-roll-fails-for-the-room-of-a-discarded-canary.md) | a roll failed for want of room while its first canary stood empty |
 | [rolls-roll-ignores-if-unmovable-for-a-crowded-host](rolls-roll-ignores-if-unmovable-for-a-crowded-host.md) | `if_unmovable` was ignored if each guest fitted, but not all |
@@ -450,6 +478,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-room-is-held-for-a-guest-that-keeps-its-spread](rolls-room-is-held-for-a-guest-that-keeps-its-spread.md) | room was kept for ever for a guest that could not use it |
 | [rolls-room-is-made-on-bad-firmware](rolls-room-is-made-on-bad-firmware.md) | a guest stepped aside to a patch that had killed a guest |
 | [rolls-short-switch-outage-halts-a-roll](rolls-short-switch-outage-halts-a-roll.md) | an outage of a switch of about 3 s halted a good roll |
+| [rolls-silent-rack-stops-later-cells](rolls-silent-rack-stops-later-cells.md) | a silent rack kept every later cell from its turn |
+| [rolls-slow-source-is-never-tested](rolls-slow-source-is-never-tested.md) | a sound host failed for a slow source whose guests were all being copied |
 | [rolls-stopped-roll-offers-hosts](rolls-stopped-roll-offers-hosts.md) | a roll that had stopped still called hosts safe to patch |
 | [rolls-veto-stops-the-making-of-room](rolls-veto-stops-the-making-of-room.md) | a veto or a notice kept a job from making room for other hosts |
 | [rotation-renews-the-thief](rotation-renews-the-thief.md) | the recipe for a stolen signing key gave the thief a new certificate |
@@ -461,14 +491,19 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [stall-forgets-a-stop-across-a-restart](stall-forgets-a-stop-across-a-restart.md) | a stop of 12 s was reported as 10 ms of stall |
 | [stall-of-a-halted-guest-counts-twice](stall-of-a-halted-guest-counts-twice.md) | a move of 21 s showed 33 s of stall |
 | [status-backup-says-never-started](status-backup-says-never-started.md) | after a restore, a guest that had run and been lost was shown as never started |
+| [status-completed-before-ran-twice](status-completed-before-ran-twice.md) | a move was called completed outright, before its source had been heard |
 | [status-dead-in-a-backup](status-dead-in-a-backup.md) | after a restore, a running guest got 404 if the backup had its host as dead |
 | [status-deleted-guest-is-presumed-lost](status-deleted-guest-is-presumed-lost.md) | a guest that is being deleted is shown as presumed lost |
 | [status-deleted-guest-returns-in-another-cell](status-deleted-guest-returns-in-another-cell.md) | a deleted guest came back as lost when its host joined another cell |
 | [status-deletion-after-a-restore](status-deletion-after-a-restore.md) | after a restore, a guest was called deleted while it ran |
+| [status-deletion-changes-a-lost-moves-figures](status-deletion-changes-a-lost-moves-figures.md) | deleting a lost guest changed its move's stall and epoch |
 | [status-election-clears-a-silence](status-election-clears-a-silence.md) | an election says for a second that a silent host is no longer a concern |
+| [status-election-clears-a-silent-racks-concerns](status-election-clears-a-silent-racks-concerns.md) | an election cleared the concerns of a silent rack's guests |
 | [status-election-clears-an-old-trouble](status-election-clears-an-old-trouble.md) | an election cleared a presumed loss and a stuck job for five minutes |
 | [status-election-forgets-rejected-frames](status-election-forgets-rejected-frames.md) | an ended move's count of rejected frames fell at an election |
 | [status-election-gives-a-false-cause](status-election-gives-a-false-cause.md) | a move that an election cut short was called outdated |
+| [status-election-shows-no-pages-missing](status-election-shows-no-pages-missing.md) | a new leader showed a split guest with no page missing |
+| [status-ended-move-denies-its-stall](status-ended-move-denies-its-stall.md) | a stall of 14 s was given as at most 3 ms |
 | [status-forgotten-shutdown](status-forgotten-shutdown.md) | a VM that had shut down is called lost once the store has gone back |
 | [status-gauge-after-a-failed-patch](status-gauge-after-a-failed-patch.md) | an agent's gauge called its host safe to reboot in the middle of a flash |
 | [status-image-confirms-an-old-loss](status-image-confirms-an-old-loss.md) | after a restore, a running guest was shown as lost because a host had its frozen image |
@@ -484,13 +519,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-patching-with-guests](status-patching-with-guests.md) | after a restore, a host with guests was listed as patching |
 | [status-pause-clears-a-silence](status-pause-clears-a-silence.md) | a silent host was announced as cleared when a move of its paused |
 | [status-quarantine-is-called-silence](status-quarantine-is-called-silence.md) | a job said that a quarantined host was silent or flapping |
+| [status-rejected-frames-of-one-end](status-rejected-frames-of-one-end.md) | a move showed the rejected frames of only one of its ends |
 | [status-restart-clears-concerns](status-restart-clears-concerns.md) | a controller that had restarted told the pager that a loss had cleared |
 | [status-restart-renews-a-grace](status-restart-renews-a-grace.md) | a critical concern was only a notice after a controller's restart |
 | [status-restore-doubts-a-loss](status-restore-doubts-a-loss.md) | after a restore, a proven loss is only presumed until every host is heard |
 | [status-restore-drops-a-label](status-restore-drops-a-label.md) | a restore took a confirmed label from a guest |
 | [status-restore-erases-a-loss](status-restore-erases-a-loss.md) | a guest that had been shown as lost was gone after a restore |
+| [status-returning-controller-clears-a-loss](status-returning-controller-clears-a-loss.md) | a controller that had been cut off announced a loss as cleared |
 | [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
 | [status-safe-for-the-boot-before](status-safe-for-the-boot-before.md) | a host was called safe to reboot for a boot that had ended |
+| [status-silent-rack-leaves-out-split-guests](status-silent-rack-leaves-out-split-guests.md) | a silent rack was said to have 0 guests, though split guests needed it |
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |
 | [store-backup-hangs](store-backup-hangs.md) | a backup waited for ever for a member that had just died |
 | [store-copy-and-its-source-wait-for-each-other](store-copy-and-its-source-wait-for-each-other.md) | a member that had copied damage, and the damaged one, waited for each other |
@@ -513,4 +551,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
 | [two-false-reasons](two-false-reasons.md) | a loss and a slow start were each put down to the wrong thing |
 | [many-long-xmls-silence-a-host](vms-many-long-xmls-silence-a-host.md) | a healthy host's report grew too long to send |
+| [vms-unlisted-vm-is-not-counted](vms-unlisted-vm-is-not-counted.md) | the RAM of a VM that no libvirt lists was taken for free |
+| [webhooks-files-differ-in-silence](webhooks-files-differ-in-silence.md) | one controller's narrower filter dropped a page for all |
 | [webhooks-filter-matches-nothing](webhooks-filter-matches-nothing.md) | a slip in a webhook's filter paged nobody |
+| [webhooks-reload-clears-a-failure](webhooks-reload-clears-a-failure.md) | a reload or a crash cleared the concern of a webhook that still failed |
