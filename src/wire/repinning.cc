@@ -10,6 +10,7 @@ namespace ferry::wire {
 namespace {
 
 constexpr const char* kCpuSets = "vcpu/@cpuset | cputune/*/@cpuset";
+constexpr const char* kVcpuSets = "vcpu/@cpuset | cputune/vcpupin/@cpuset";
 constexpr const char* kNodeSets = "numatune/*/@nodeset | devices/memory/source/nodemask";
 
 using Numbers = google::protobuf::Map<uint32_t, uint32_t>;
@@ -54,6 +55,19 @@ NumberSet map_cpus(const NumberSet& cpus, const Repinning& repinning) {
   }
   // A vCPU that was left with one CPU would count as having that for itself.
   return found.size() < std::min<size_t>(cpus.size(), 2) ? all : found;
+}
+
+// Any other CPUs of the host stand in for a set that would be left with fewer than two.
+NumberSet without_reserved(NumberSet cpus, const Repinning& repinning) {
+  const auto is_reserved = [&](uint32_t cpu) {
+    return std::ranges::count(repinning.reserved(), cpu) > 0;
+  };
+  NumberSet others;
+  for (const NodeCpus& to : repinning.to()) others.insert(to.cpus().begin(), to.cpus().end());
+  std::erase_if(others, is_reserved);
+  if (cpus.size() < 2 || others.size() < 2) return cpus;
+  std::erase_if(cpus, is_reserved);
+  return cpus.size() < 2 ? others : cpus;
 }
 
 Result<NumberSet> numbers_in(const pugi::xpath_node& set) {
@@ -113,6 +127,8 @@ bool has_chosen_pins(const pugi::xml_document& offer) {
 void repin(pugi::xml_node domain, const Repinning& repinning) {
   if (repinning.to().empty()) return;
   rewrite(domain, kCpuSets, [&](const NumberSet& cpus) { return map_cpus(cpus, repinning); });
+  rewrite(domain, kVcpuSets,
+          [&](const NumberSet& cpus) { return without_reserved(cpus, repinning); });
   rewrite(domain, kNodeSets,
           [&](const NumberSet& nodes) { return mapped(nodes, repinning.nodes()); });
 }

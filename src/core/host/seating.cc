@@ -167,6 +167,11 @@ Result<Seating> seat_arrival(const std::string& offer, const Nodes& nodes,
   *repinning.mutable_to() = nodes.topology;
   *repinning.mutable_from() = wire::read_topology(document);
   if (repinning.from().empty()) *repinning.mutable_from() = nodes.topology;  // as from 0.3
+  for (const NodeCpus& node : nodes.topology) {
+    for (const uint32_t cpu : node.cpus()) {
+      if (!nodes.pinnable.contains(cpu)) repinning.add_reserved(cpu);
+    }
+  }
 
   Vacancy left = vacancy_of(nodes, others);
   wire::Pins pins = seating_of(domain).pins;

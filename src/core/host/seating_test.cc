@@ -71,6 +71,14 @@ TEST_F(Arrivals, SiblingsStaySiblingsOnALargerHost) {
   EXPECT_EQ(arrive(kPinned), "6 22 6,22 1-7,17-23 0");
 }
 
+TEST_F(Arrivals, AVcpuThatHasASetKeepsOffReservedCpusThoughItsEmulatorNeedNot) {
+  for (const uint32_t cpu : {0, 8}) here.pinnable.erase(cpu);
+  EXPECT_EQ(arrive(R"(<domain><memory unit='MiB'>40</memory><cputune>
+    <vcpupin vcpu='0' cpuset='0-2'/><vcpupin vcpu='1' cpuset='0,8'/><emulatorpin cpuset='0,8'/>
+    </cputune></domain>)"),
+            "1-2 1-7,9-15 0,8");
+}
+
 TEST_F(Arrivals, ANodeThatOtherProgramsHaveFilledIsAvoided) {
   here.spare.nodes[0][wire::kPlainMib] = 39;
   EXPECT_EQ(arrive(kPinned, Nodes()), "5 13 5,13 5-7,13-15 1");
