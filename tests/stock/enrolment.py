@@ -77,9 +77,10 @@ def _bring_under_ferry(rig, guest):
     print(rig.ferry("enrol", "h1"), flush=True)
     shown = lambda: rig.ask("vm", "show", "db")
     assert shown()["foreign_qemu"], shown()
-    # It is shown as movable until Ferry's first look, which finds that it may be rebooting.
-    until(lambda: "virsh reboot" in shown().get("unmovable", ""), "Ferry's first look")
+    # It is shown as movable until Ferry's first look, which starts this keeper.
+    until(lambda: "keep-monitor" in rig.shell("h1", "ps -u ferry-agent -o args"), "that look")
     guest.check()
+    assert "virsh reboot" not in shown().get("unmovable", ""), "libvirt's note was not read"
     until(lambda: "unmovable" not in shown(), "the guest to be movable")
 
 
