@@ -1,5 +1,6 @@
 // What differs for a domain that was enrolled as it ran. Its QEMU does not end with its process, so
-// the guest lives for as long as that QEMU does, and a process that has ended is replaced.
+// the guest lives for as long as that QEMU does, and a process that has ended is replaced. If
+// QEMU has ended unseen, one last process asks libvirt why.
 #include "programs/agent/guest.h"
 #include "programs/agent/guest_folder.h"
 #include "wire/census.h"
@@ -10,6 +11,13 @@ namespace {
 constexpr Duration kRevivalDelay = 100ms;
 constexpr Duration kDelayAfterFailedRevival = 1s;
 
+// For a VM whose QEMU is gone. A process that has seen it die has written why, and a move reports
+// for itself. Otherwise only libvirt knows whether it was shut down.
+bool has_ended_unseen(const std::filesystem::path& folder, const memory::ControlBlock& block) {
+  return block.outbound().phase == migration::SourcePhase::kNone &&
+         read_plain_file(folder / "output").empty();
+}
+
 }  // namespace
 
 Result<std::shared_ptr<Guest>> Guest::find_enrolled(Machine& machine,
@@ -19,7 +27,11 @@ Result<std::shared_ptr<Guest>> Guest::find_enrolled(Machine& machine,
   const wire::GuestReport& identity = saved.guests(0);
   auto memory = machine.images().open_foreign(folder.filename(), identity.spec());
   if (!memory) return fail(memory.error());
-  if (!*memory || (*memory)->image().foreign()->is_gone()) return nullptr;
+  if (!*memory) return nullptr;
+  if ((*memory)->image().foreign()->is_gone() &&
+      !has_ended_unseen(folder, (*memory)->control_block())) {
+    return nullptr;
+  }
   auto guest = std::make_shared<Guest>(machine, identity.spec(), Generation(identity.generation()),
                                        machine.images().charge(identity.spec().pages()));
   guest->set_memory(std::move(*memory));
@@ -56,13 +68,17 @@ void Guest::on_process_end() {
 }
 
 bool Guest::outlives_its_process() const {
-  return is_ours() && !truncated_ && foreign_ram() != nullptr && !foreign_ram()->is_gone();
+  if (!is_ours() || truncated_ || foreign_ram() == nullptr) return false;
+  return !foreign_ram()->is_gone() ||
+         (!has_had_last_process_ && !delete_by() && !tombstone().id().empty() &&
+          !tombstone().shut_down() && has_ended_unseen(folder_, *block_));
 }
 
 void Guest::revive_after(Duration delay) {
   runtime_.host.after(delay, [this, self = shared_from_this()] {
     if (!outlives_its_process()) return on_process_end();
     revived_at_ = net::now();
+    has_had_last_process_ = foreign_ram()->is_gone();
     set_workload(wire::running_domain_workload(false));  // its notes have the rest
     if (!launch()) return revive_after(kDelayAfterFailedRevival);
     attach();

@@ -114,6 +114,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   int fatal_signal_ = 0;    // of its last process, if known
   bool truncated_ = false;  // it truncated its image, and has been killed
   Time revived_at_;
+  bool has_had_last_process_ = false;
 };
 
 }  // namespace ferry::agent
