@@ -35,6 +35,10 @@ def check():
     say([(m["destination"], m["state"]) for m in fleet.get("migrations")["items"]])
     if states.count("failed") > 1:
         return f"two hosts have room, but the new guests are {states}; r0h2 is {fleet.get('hosts/r0h2')['state']}, and the concerns are {concerns}"
+    if not CONTROL and any(m["destination"] == "r0h2" for m in fleet.get("migrations")["items"]):
+        return "the evacuation tried a host that can start no guest"
+    if ("hosts_run_no_guests" in concerns) == CONTROL:
+        return f"the concerns are {concerns}"
 
 
 main(check)

@@ -53,6 +53,21 @@ TEST_F(HostCensus, ADomainThatStartedSinceTheLastLookKeepsTheHostFromSayingSafe)
   EXPECT_TRUE(host->report().safe_to_reboot());
 }
 
+TEST_F(HostCensus, AFailedProbeLeavesWhatWasKnownOfTheHypervisor) {
+  wire::Hypervisor known;
+  known.set_qemu_version("7.2.19");
+  known.set_no_hybrid("its kernel misses writes");
+  known.add_cpu_features("avx2");
+  host->set_hypervisor(known);
+  wire::Hypervisor failed;
+  failed.set_unavailable("libvirt does not answer");
+  host->set_hypervisor(failed);
+  failed.MergeFrom(known);
+  EXPECT_EQ(host->report().hypervisor().DebugString(), failed.DebugString());
+  host->set_hypervisor(known);
+  EXPECT_EQ(host->report().hypervisor().DebugString(), known.DebugString());
+}
+
 TEST_F(HostCensus, DomainsThatAreEnrolledTogetherCountOnce) {
   wire::Hypervisor hypervisor;
   hypervisor.set_qemu_version("7.2.19");

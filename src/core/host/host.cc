@@ -113,6 +113,7 @@ wire::Report Host::report() {
     report.set_safe_to_reboot(false);
     report.mutable_census()->set_withholds_safe(true);
   }
+  report.set_no_model_guests(machine_.why_no_model_guests());
   const Machine::Backlog backlog = machine_.backlog();
   report.set_is_writing(backlog.is_writing);
   has_reported_writing_ |= backlog.is_writing;

@@ -51,6 +51,7 @@ class Machine {
   // it, which can be minutes after its guest is gone. Zero if freeing takes no time.
   virtual uint64_t pages_held() const { return 0; }
   virtual Nodes read_nodes() const { return {}; }
+  virtual std::string why_no_model_guests() const { return ""; }
   // Whether domains may run here, even if the host is not set up for real VMs.
   virtual bool may_have_other_vms() const { return false; }
   // Lists libvirt's active domains, and every other VM. The answer comes later, or never.

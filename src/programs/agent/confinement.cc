@@ -26,6 +26,10 @@ constexpr uint64_t kScopeSignals = 1 << 1;
 constexpr int kFchmodat2 = 452;
 constexpr int kSetxattrat = 463;
 
+constexpr const char* kNoLandlock =
+    "this kernel has no Landlock to confine a model guest: turn it on, or set "
+    "unconfined-guests for the agent";
+
 struct Ruleset {
   uint64_t files;
   uint64_t network;
@@ -73,15 +77,17 @@ fs::path real_path(const fs::path& path) {
 
 }  // namespace
 
+std::string why_no_model_guests(const Options& options) {
+  return options.unconfined_guests || landlock_version() >= 1 ? "" : kNoLandlock;
+}
+
 // Landlock has only rules that allow. So this allows all that lies beside the way to the agent's
 // folders.
 Result<Fd> make_confinement(const Options& options) {
   const long version = landlock_version();
   if (version < 1) {
     if (options.unconfined_guests) return Fd();
-    return fail(
-        "this kernel has no Landlock to confine a model guest: turn it on, or set "
-        "unconfined-guests for the agent");
+    return fail(kNoLandlock);
   }
   const Ruleset rules = ruleset_for(version);
   Fd ruleset(static_cast<int>(::syscall(SYS_landlock_create_ruleset, &rules, sizeof rules, 0)));

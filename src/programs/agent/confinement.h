@@ -10,6 +10,9 @@
 
 namespace ferry::agent {
 
+// Empty unless the kernel has no Landlock, and the operator has not allowed that.
+std::string why_no_model_guests(const Options& options);
+
 // A Landlock ruleset for a model guest, which holds even if the guest gets round its own seccomp
 // filter. Under it a process can open none of the agent's files, and can't trace the agent. Newer
 // kernels also keep it from truncating those files, sending signals and using the agent's sockets.

@@ -4,8 +4,6 @@
 
 #include <array>
 
-#include "programs/agent/confinement.h"
-
 namespace ferry::agent {
 namespace {
 
@@ -24,34 +22,39 @@ void await(net::Reactor& host, const std::shared_ptr<Preflight>& preflight,
   if (!preflight->is_over()) {
     return host.after(kMoment, [&host, preflight, then] { await(host, preflight, then); });
   }
-  const Result<Fd> result = preflight->take();
+  const auto result = preflight->take();
   then(result ? Result<>() : fail(result.error()));
 }
 
 }  // namespace
 
 Preflight::Preflight(Runtime& runtime, std::filesystem::path program, bool confines)
-    : program_(std::move(program)), give_up_at_(now() + kPatience) {
-  const auto promise = std::make_shared<std::promise<Result<Fd>>>();
-  result_ = promise->get_future();
+    : program_(std::move(program)),
+      give_up_at_(now() + kPatience),
+      confiner_(confines ? &runtime.confiner : nullptr) {
+  const auto promise = std::make_shared<std::promise<void>>();
+  read_ = promise->get_future();
   const bool is_first = runtime.unfinished_preflights++ == 0;
-  runtime.preflights.post([&runtime, promise, program = program_, confines] {
+  runtime.preflights.post([&runtime, promise, program = program_] {
     read_first_page(program);
-    Result<Fd> confinement = confines ? make_confinement(runtime.options) : Fd();
     --runtime.unfinished_preflights;
-    promise->set_value(std::move(confinement));
+    promise->set_value();
   });
-  if (is_first) result_.wait_for(kMoment);
+  if (confines) confiner_->renew(kMoment);
+  if (is_first) read_.wait_for(kMoment);
 }
 
-bool Preflight::has_ended() const { return result_.wait_for(0s) == std::future_status::ready; }
+bool Preflight::is_read() const { return read_.wait_for(0s) == std::future_status::ready; }
 
-bool Preflight::is_over() const { return has_ended() || now() >= give_up_at_; }
+bool Preflight::is_over() const {
+  return (is_read() && (confiner_ == nullptr || confiner_->get())) || now() >= give_up_at_;
+}
 
-Result<Fd> Preflight::take() {
-  if (has_ended()) return result_.get();
-  return fail("can't run " + program_.string() +
-              ": a disk or a mount of this host does not answer");
+Result<Confiner::Ruleset> Preflight::take() {
+  const std::string why = ": a disk or a mount of this host does not answer";
+  if (!is_read()) return fail("can't run " + program_.string() + why);
+  if (confiner_ == nullptr) return std::make_shared<const Fd>();
+  return confiner_->get().value_or(fail("can't confine the guest" + why));
 }
 
 void after_preflight(Runtime& runtime, const std::filesystem::path& program,

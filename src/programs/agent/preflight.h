@@ -18,15 +18,16 @@ class Preflight {
 
   // It has ended, or has taken too long.
   bool is_over() const;
-  // Call it once, when it is over. It gives make_confinement()'s descriptor, if that was wanted.
-  Result<Fd> take();
+  // Call it once, when it is over. The ruleset has no descriptor unless one was wanted.
+  Result<Confiner::Ruleset> take();
 
  private:
-  bool has_ended() const;
+  bool is_read() const;
 
   std::filesystem::path program_;
   Time give_up_at_;
-  std::future<Result<Fd>> result_;
+  Confiner* confiner_;  // null unless it confines
+  std::future<void> read_;
 };
 
 // Calls `then`, now or later, once a preflight without confinement is over.

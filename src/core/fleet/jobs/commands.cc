@@ -11,6 +11,7 @@
 #include "core/fleet/jobs/replies.h"
 #include "core/fleet/jobs/steering.h"
 #include "core/fleet/jobs/symptoms.h"
+#include "core/fleet/model/compatibility.h"
 #include "core/fleet/model/grants.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/model/node_room.h"
@@ -198,7 +199,7 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
   }
   const std::string selector = treatment.host_selector(spec);
   if (!wire::selects(selector, labelled(*host.report))) return "does not match " + selector;
-  const Result<> fits = wire::can_run(host.report->hypervisor(), spec);
+  const Result<> fits = can_run(*host.report, spec);
   if (!fits) return "can't run it: " + fits.error();
   if (spec.restarted_as() > 0 && !host.report->restarts_vms()) {
     return "has an agent of 0.3 or 0.4.0: upgrade it, or delete the VM first";

@@ -359,6 +359,8 @@ class Survey {
           if (!contains(guest.unfit_kinds, kind)) guest.unfit_kinds.push_back(kind);
         }
       }
+    } else {
+      guest.unfit_kinds = kinds_.unfit_for(spec, vm.plan.objections);
     }
     const api::JobRequest& request = jobs[job]->request();
     const Treatment& treatment = *vm.treatment;

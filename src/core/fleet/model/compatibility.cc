@@ -13,25 +13,34 @@ constexpr size_t kMostKindsExplained = 4;
 
 }  // namespace
 
-uint64_t digest_of(const wire::Hypervisor& hypervisor) {
-  return std::hash<std::string>{}(hypervisor.SerializeAsString());
+uint64_t digest_of(const wire::Report& host) {
+  return std::hash<std::string>{}(host.hypervisor().SerializeAsString() + host.no_model_guests());
+}
+
+Result<> can_run(const wire::Report& host, const wire::VmSpec& spec) {
+  if (!spec.has_machine() && !host.no_model_guests().empty()) return fail(host.no_model_guests());
+  return wire::can_run(host.hypervisor(), spec);
 }
 
 Index HostKinds::add(const wire::Report& host, uint64_t digest, bool takes_guests) {
   auto kind = std::ranges::find(kinds_, digest, &Kind::digest);
   if (kind == kinds_.end()) kind = kinds_.insert(kind, {digest, &host});
+  all_run_models_ &= host.no_model_guests().empty();
   if (takes_guests && kind->open_hosts++ == 0) kind->example = &host;
   return static_cast<Index>(kind - kinds_.begin());
 }
 
 std::vector<Index> HostKinds::unfit_for(const wire::VmSpec& spec, Objections& known) const {
   std::vector<Index> unfit;
-  if (!spec.has_machine()) return unfit;
+  if (!spec.has_machine() && all_run_models_) {
+    known.clear();
+    return unfit;
+  }
   known.resize(kinds_.size());
   for (Index index = 0; index < kinds_.size(); ++index) {
     auto& [digest, objection] = known[index];
     if (std::exchange(digest, kinds_[index].digest) != kinds_[index].digest) {
-      const Result<> fits = wire::can_run(kinds_[index].example->hypervisor(), spec);
+      const Result<> fits = can_run(*kinds_[index].example, spec);
       objection = fits ? "" : fits.error();
     }
     if (!objection.empty()) unfit.push_back(index);

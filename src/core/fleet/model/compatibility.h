@@ -6,13 +6,15 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "core/fleet/planner/layout.h"
 #include "wire/control.pb.h"
 
 namespace ferry::fleet {
 
-// Equal for hosts that offer the same to real VMs.
-uint64_t digest_of(const wire::Hypervisor& hypervisor);
+// Equal for hosts that can run the same guests.
+uint64_t digest_of(const wire::Report& host);
+Result<> can_run(const wire::Report& host, const wire::VmSpec& spec);
 
 // Why each kind of host, by its digest, can't run one guest; empty if it can. A guest's machine
 // seldom changes, so this is kept from one plan to the next.
@@ -38,6 +40,7 @@ class HostKinds {
   };
 
   std::vector<Kind> kinds_;
+  bool all_run_models_ = true;
 };
 
 // Why the host can't see every write of this guest, as a hybrid move must; empty if it can.

@@ -66,7 +66,7 @@ void Observer::replace_report(const Host& host, wire::Report& other, bool is_fir
   host.report.value_.Swap(&other);
   const wire::Report& before = other;
   const wire::Report& report = *host.report;
-  host.hypervisor_digest.value_ = digest_of(report.hypervisor());
+  host.hypervisor_digest.value_ = digest_of(report);
   observed(host).disobedient_guests = disobedient_guests_in(report);
   for (const wire::MigrationReport& side : before.migrations()) {
     const Migration* migration = find_migration(host, side.spec().id());

@@ -139,6 +139,9 @@ void write_counts(const std::map<State, uint32_t>& counts,
 
 void add_concerns(const Host& host, api::CellStatus& status) {
   if (host.status->retired) return;
+  if (!host.report->no_model_guests().empty() && !host.report->has_hypervisor()) {
+    add_concern(status, api::Concern::hosts_run_no_guests, host.id);
+  }
   if (host.is_on_fallback()) add_concern(status, api::Concern::hosts_on_fallback, host.id);
   if (host.status->has_lied) add_concern(status, api::Concern::false_report, host.id);
   if (host.status->state == api::quarantined)

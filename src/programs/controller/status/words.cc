@@ -85,6 +85,8 @@ constexpr Words kWords[] = {
     {Concern::hosts_on_fallback, kWarning, 30, "hosts",
      "Hosts are heard only over the fallback network",
      "They get no new moves until their main network is mended."},
+    {Concern::hosts_run_no_guests, kWarning, 0, "hosts", "Hosts can start no guest",
+     "Their kernel has no Landlock. Turn it on, or set unconfined-guests for their agents."},
     {Concern::moves_on_small_segments, kWarning, 30, "vms", "Large packets vanish",
      "Moves carry on with small ones. Check the MTU between their hosts."},
     {Concern::moves_forwarded, kWarning, 30, "vms", "Moves go through a third host",
