@@ -25,10 +25,20 @@ bool Destination::wants(LaneId lane) const {
   return !ended() && (is_current(lane) || finder_.wants(lane));
 }
 
-void Destination::on_route(const wire::Orders::Route& route, Time now) {
-  const std::string dialled = finder_.endpoint(finder_.path()).address;
+wire::Orders::Route Destination::route() const {
+  wire::Orders::Route route = finder_.route();
+  route.set_migration(spec().id());
+  return route;
+}
+
+void Destination::recall_route(const wire::Orders::Route& route) {
   finder_.set_addresses(route.source_address(), route.source_fallback_address());
   finder_.set_forwarders(route.forwarders());
+}
+
+void Destination::on_route(const wire::Orders::Route& route, Time now) {
+  const std::string dialled = finder_.endpoint(finder_.path()).address;
+  recall_route(route);
   if (finder_.endpoint(finder_.path()).address != dialled) {
     note("source_moved", {{"address", printable(finder_.endpoint(finder_.path()).address)}});
     if (!has_lane(kUrgentLane)) close_channel("the source's address changed", now);

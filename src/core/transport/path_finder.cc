@@ -93,6 +93,14 @@ void PathFinder::set_forwarders(const google::protobuf::RepeatedPtrField<wire::F
   }
 }
 
+wire::Orders::Route PathFinder::route() const {
+  wire::Orders::Route route;
+  route.set_source_address(addresses_[0]);
+  route.set_source_fallback_address(addresses_[1]);
+  route.mutable_forwarders()->Add(forwarders_.begin(), forwarders_.end());
+  return route;
+}
+
 // A source that has lost its second address is dialled at its first.
 Endpoint PathFinder::endpoint(Path path) const {
   if (path.is_forwarded()) return {addresses_[0], false, forwarders_[path.forwarder - 1]};
@@ -247,6 +255,11 @@ void PathFinder::judge_forwarder(Time now) {
   const Duration length = kLongestTrickle * (1 << std::min(reliefs_, kMostTrickleDoublings));
   const uint64_t least = kTricklePagesPerS * static_cast<uint64_t>(length / 1s);
   stay_ = Stay{now + length, missing - std::min(missing, least)};
+}
+
+uint32_t PathFinder::trickles(Time now) const {
+  if (!stay_) return 0;
+  return reliefs_ + static_cast<uint32_t>(std::max(now - stay_->ends_at, 0ns) / kLongestTrickle);
 }
 
 // The forwarders after the present one come first, so that two slow ones don't just take turns.

@@ -57,6 +57,7 @@ class PathFinder {
   void set_addresses(const std::string& main, const std::string& fallback);
   // Replaces the forwarders, but for the one that the channel goes through.
   void set_forwarders(const google::protobuf::RepeatedPtrField<wire::Forwarder>& named);
+  wire::Orders::Route route() const;
   Endpoint endpoint(Path path) const;
 
   // The source was pinged or dialled. The wait counts from the first time since it last answered.
@@ -85,6 +86,8 @@ class PathFinder {
   Time deadline(Time now) const;
 
   Path path() const { return path_; }
+  // See MigrationReport.
+  uint32_t trickles(Time now) const;
   // Connections open, and then nothing of full size gets through.
   bool stalls(Time now) const;
 

@@ -58,6 +58,7 @@ class Inbound final : public Migration, private migration::StateStore {
   const std::shared_ptr<const memory::ControlBlock> block_;
   const std::shared_ptr<memory::GuestMemory> memory_;
   const std::filesystem::path guests_folder_;
+  std::string saved_route_;  // on the host's thread
   std::optional<memory::Userfault> faults_;
   std::atomic<bool> has_faults_ = false;
   std::atomic<bool> is_released_ = false;  // or is to be, once there are faults_

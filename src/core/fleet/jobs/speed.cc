@@ -304,6 +304,7 @@ void measure_speed(Model& model, const Host& host, Duration elapsed) {
     const Progress& progress = *move->progress;
     const Job* owner = model.job_of(*move);
     if (!progress.destination || model.now() - progress.advanced_at > 1s) continue;
+    if (progress.passes_zeros()) return;
     move->best_rate = std::max(move->best_rate, move->speedometer->sure_rate);
     const double cap = progress.destination->bandwidth_mbit() * 1e6 / 8;
     if ((owner && owner->request().fill()) || (cap > 0 && progress.bytes_per_s > cap / 2)) return;

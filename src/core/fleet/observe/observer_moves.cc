@@ -320,6 +320,12 @@ void Observer::note_figures(const Migration& migration, const wire::MigrationRep
     if (progress.sampled_bytes > 0) {
       progress.bytes_per_s = std::max(0.0, bytes - progress.sampled_bytes) / to_seconds(elapsed);
     }
+    constexpr double kZerosThatKeepUp = 8;  // with each page of data
+    const double zeros = to_bytes(report.zero_pages_arrived());
+    if (zeros - progress.sampled_zeros > kZerosThatKeepUp * (bytes - progress.sampled_bytes)) {
+      progress.passed_zeros_at = model_.now();
+    }
+    progress.sampled_zeros = zeros;
     progress.sampled_at = model_.now();
     progress.sampled_bytes = bytes;
   }

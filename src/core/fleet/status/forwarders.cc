@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/fleet/status/routes.h"
 #include "core/migration/record.h"
 #include "core/transport/forwarding.h"
 #include "core/transport/path.h"
@@ -59,8 +60,11 @@ ForwarderChooser::Forwarders ForwarderChooser::choose(const wire::MigrationSpec&
   }
   Forwarders chosen;
   while (!sample.empty() && std::cmp_less(chosen.size(), transport::kMostForwarders)) {
-    // If the best hosts have been of no use, the others get their turns.
-    const auto best = std::ranges::min_element(sample, {}, [&](const Host* host) {
+    // If the best hosts have been of no use, the others get their turns. The first is theirs alone.
+    const auto best = std::ranges::min_element(sample, {}, [&](const Host* host) -> int64_t {
+      if (turn == 1) {
+        return std::ranges::count(spec.forwarders(), host->name(), &wire::Forwarder::host);
+      }
       return turn > 0 ? 0 : drawbacks(*host, racks_in_use);
     });
     const Host& host = **best;
@@ -86,8 +90,12 @@ void ForwarderChooser::name_in(wire::MigrationSpec& spec) const {
 void ForwarderChooser::name_in(wire::Orders::Route& route,
                                const wire::MigrationReport& report) const {
   const bool is_getting_nowhere = report.stuck_for_ms() > 0 && report.paused_for_ms() > 0;
-  if (!is_getting_nowhere && route.source_address() == report.spec().source_address()) return;
-  const uint64_t turn = is_getting_nowhere ? report.stuck_for_ms() / kTurnMs : 0;
+  uint64_t turn = is_getting_nowhere ? report.stuck_for_ms() / kTurnMs : 0;
+  if (only_trickles(report)) turn += report.trickles() + 2 - transport::kMostForwarders;
+  if (turn == 0 && !is_getting_nowhere &&
+      route.source_address() == report.spec().source_address()) {
+    return;
+  }
   *route.mutable_forwarders() = choose(report.spec(), route.source_address(), turn);
 }
 

@@ -34,7 +34,8 @@ bool runs_freely(const Migration& move) {
   const wire::MigrationReport* report = move.progress->destination;
   return report && !move.status->one_sided && move.source->status->steady &&
          move.destination->status->steady && !report->fallback() && !report->small_segments() &&
-         report->forwarder().empty() && !move.progress->lacks_memory();
+         report->forwarder().empty() && !move.progress->lacks_memory() &&
+         !move.progress->passes_zeros();
 }
 
 // Pages that are sent a second time show in no report.

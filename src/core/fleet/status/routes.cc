@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "core/transport/path.h"
+
 namespace ferry::fleet {
 namespace {
 
@@ -42,7 +44,7 @@ std::string fallback_address(const wire::Report& source, const wire::Report& des
 // sent others in between.
 bool needs_route(const Move& move) {
   const wire::MigrationSpec& spec = move.report.spec();
-  return move.report.fallback() || move.report.stuck_for_ms() > 0 ||
+  return move.report.fallback() || move.report.stuck_for_ms() > 0 || only_trickles(move.report) ||
          move.source.address() != spec.source_address() ||
          fallback_address(move.source, move.destination) != spec.source_fallback_address();
 }
@@ -104,6 +106,10 @@ Routes plan_routes(const std::vector<const wire::Report*>& hosts, const AddToRou
     route.set_fallback_bulk_mbit(std::max(share, 1U));
   }
   return routes;
+}
+
+bool only_trickles(const wire::MigrationReport& report) {
+  return report.trickles() >= transport::kMostForwarders - 1;
 }
 
 bool is_barred(const wire::MigrationReport& report) {

@@ -33,4 +33,7 @@ Routes plan_routes(const std::vector<const wire::Report*>& hosts, const AddToRou
 // destination's report. A cut may heal at any moment, but these are known obstacles.
 bool is_barred(const wire::MigrationReport& report);
 
+// The destination is at the last of its order's forwarders, or beyond, since the others were slow.
+bool only_trickles(const wire::MigrationReport& report);
+
 }  // namespace ferry::fleet

@@ -233,6 +233,33 @@ TEST_F(Handover, AGuestIsNotGivenBackToASourceThatHasNoProcessEvenOnANewChannel)
   EXPECT_TRUE(pair.runs_on_destination);
 }
 
+class AbortInSilence : public Handover {
+ protected:
+  AbortInSilence() {
+    skip_to(is(Message::kStart));
+    pair.dials_connect = false;
+    lose_the_channel();
+    pair.run(5s);
+    pair.destination->on_verdict(verdict(Verdict::ABORT));
+    pair.run(5s);
+    pair.restart(SOURCE);
+    pair.dials_connect = true;
+  }
+};
+
+TEST_F(AbortInSilence, GivesTheGuestBackOnceItsSourceSpeaks) {
+  rest();
+  EXPECT_TRUE(pair.runs_on_source);
+  EXPECT_FALSE(pair.runs_on_destination);
+}
+
+TEST_F(AbortInSilence, IsDroppedIfTheSourceHasLostItsProcess) {
+  pair.source->on_process_ended(pair.now);
+  rest();
+  EXPECT_TRUE(pair.runs_on_destination);
+  EXPECT_TRUE(pair.destination_has_it_all());
+}
+
 TEST_F(Handover, ALargeStateCarriesOnFromWhereItsChannelBroke) {
   for (int number = 0; pair.state.size() < 3 * kMiB; ++number) pair.state += std::to_string(number);
   skip_to([](const auto& packet) { return packet.message.start().offset() == kMiB; });

@@ -1,0 +1,13 @@
+# second-move-of-a-grown-guest-crawls: a guest that had grown during one move stood nearly still in its next
+
+**Fixed.** Found by an independent check of moves and agents, by a model. It came with [an earlier fix](memory-zeros-touched-in-a-precopy-get-no-memory.md), and was in no release.
+
+**How it showed.** A guest of 2 GiB without `huge_pages` got under 300 pages a second on a free link.
+
+**Cause.** Its memory had been reserved by `fallocate`, which clears no page. `SEEK_DATA` takes such pages for a hole, and `cachestat` does not. So the source walked their whole run twice for each page.
+
+**Fix.** The destination clears each page that it reserves in place.
+
+**Test.** `second_move_of_a_grown_guest_crawls` in tests/bugs.
+
+**Cost.** To reserve the memory of a fully touched guest without `huge_pages` now takes as long as to clear it. The guest runs meanwhile.
