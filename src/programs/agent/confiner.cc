@@ -17,7 +17,9 @@ void Confiner::renew(Duration wait) {
 
 bool Confiner::is_busy() {
   if (next_.valid() && next_.wait_for(0s) == std::future_status::ready) {
-    last_ = next_.get().map([](Fd made) { return std::make_shared<const Fd>(std::move(made)); });
+    Result<Fd> made = next_.get();
+    last_ =
+        made ? Result<Ruleset>(std::make_shared<const Fd>(std::move(*made))) : fail(made.error());
   }
   return next_.valid();
 }
