@@ -17,7 +17,7 @@ MIB = 1024
 def check():
     fleet = Fleet(racks=1, hosts_per_rack=2, host_memory_mib=MIB)
     destination = fleet.hosts["r0h1"]
-    destination.flags |= {"cpu-budget": 0.1, "huge-dir": None}
+    destination.flags |= {"cpu-budget": 0.2, "huge-dir": None}
     fleet.start()
     fleet.boot("vm", "r0h0", MIB, accesses_per_s=10)
     how = {"mode": "hybrid", "bandwidth_mbit": 50}
