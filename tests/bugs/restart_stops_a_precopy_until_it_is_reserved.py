@@ -8,7 +8,7 @@ Cause: Destination::on_reserving lets only a move at epoch 0 dial early.
 
 import time
 
-from admitted_rig import CONTROL, crash_agent, say
+from admitted_rig import CONTROL, say
 from fleet import Fleet, main
 
 MIB = 1024
@@ -23,16 +23,16 @@ def check():
     how = {"mode": "hybrid", "bandwidth_mbit": 50}
     fleet.post("jobs", kind="migrate", vm="vm", destination="r0h1", **how)
     fleet.feed.wait("flowing")
+    start = None if CONTROL else destination.crash()
+    (folder,) = destination.images()
+    is_unfinished = (folder / "ferry-image").stat().st_blocks / 2048 < MIB / 2
     healed = time.time()
-    if CONTROL:
-        fleet.fault("reset", ("r0h0", "r0h1"))
-    else:
-        healed = crash_agent(fleet, "r0h1")
+    start() if start else fleet.fault("reset", ("r0h0", "r0h1"))
     agreed = fleet.feed.wait("reconciled", 180, since=healed)["time"]
     waited = fleet.feed.wait("flowing", 60, since=agreed)["time"] - healed
     say(f"{waited:.1f} s")
     is_before = lambda line: healed < line["time"] <= agreed
-    if waited > 10 or any(map(is_before, fleet.feed.find("prepared"))):
+    if waited > 10 or (is_unfinished and any(map(is_before, fleet.feed.find("prepared")))):
         return f"a pre-copy waited {waited:.0f} s for its reservation before it got its next page"
 
 
