@@ -19,7 +19,7 @@ ferry_library(ferry_fleet
   status/failed_jobs.cc status/patch_end.cc jobs/last_look.cc jobs/forgotten.cc
   jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/dispatch.cc jobs/steering.cc jobs/commands.cc
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
-  status/learner.cc status/stall.cc jobs/prospects.cc
+  model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc
   jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
   jobs/patience.cc jobs/places.cc jobs/turns.cc jobs/soak.cc jobs/unmovable.cc
   orders.cc cell.cc
@@ -32,7 +32,7 @@ ferry_test(fleet_test
   model/rules_test.cc
   model/decisions_test.cc model/host_record_test.cc
   observe/door_test.cc observe/resync_test.cc observe/lies_test.cc status/causes_test.cc
-  status/forwarders_test.cc status/figures_test.cc
+  status/forwarders_test.cc status/figures_test.cc jobs/rescues_test.cc
   status/verdicts_test.cc status/routes_test.cc status/outages_test.cc status/ended_jobs_test.cc
   status/patch_end_test.cc jobs/last_look_test.cc jobs/forgotten_test.cc jobs/by_hand_test.cc
   jobs/room_test.cc jobs/soak_test.cc jobs/cells_of_a_roll_test.cc jobs/truths_test.cc

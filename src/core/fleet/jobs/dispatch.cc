@@ -18,6 +18,7 @@
 #include "core/fleet/jobs/steps_aside.h"
 #include "core/fleet/jobs/symptoms.h"
 #include "core/fleet/jobs/unmovable.h"
+#include "core/fleet/model/gatherings.h"
 #include "core/fleet/model/grants.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/model/namesakes.h"
@@ -27,6 +28,7 @@
 #include "core/fleet/planner/make_room.h"
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/rehearsal.h"
+#include "core/fleet/planner/spread.h"
 #include "core/fleet/planner/waves.h"
 #include "core/fleet/status/forwarders.h"
 #include "core/fleet/status/job_report.h"
@@ -147,11 +149,14 @@ class Survey {
       if (migration->status->one_sided) continue;
       rules_.add_moving(*(*migration->vm)->treatment);
       flows.push_back(migration);
-      layout.flows.push_back({migration->source->index_in_plan,
-                              migration->destination->index_in_plan,
-                              index_of(model.job_of(*migration)), stage_of(model, *migration),
-                              label_of(migration->spec.vm().anti_affinity()),
-                              seconds_left(model, layout, *migration)});
+      layout.flows.push_back(
+          {migration->source->index_in_plan, migration->destination->index_in_plan,
+           index_of(model.job_of(*migration)), stage_of(model, *migration),
+           label_of(migration->spec.vm().anti_affinity()), seconds_left(model, layout, *migration),
+           &(*migration->vm)->host() == migration->source});
+      if (const Layout::Flow& flow = layout.flows.back(); flow.may_stay) {
+        move_member(layout, flow.label, flow.source, flow.destination);
+      }
       add_if_straggling(*migration);
     }
   }
@@ -537,15 +542,32 @@ std::string why_against_rules(const Model& model, const Migration& migration) {
   if (is_unselected || is_avoided || gathers) {
     return "the policy " + treatment.policy.name() + " does not let it go to that host";
   }
+  const bool is_its_own = job && job->id == migration.spec.job();
+  const std::string selector = treatment.host_selector(
+      *(*migration.vm)->spec, is_its_own ? job->request().destination_selector() : "");
+  if (!destination.host().empty() && !wire::selects(selector, labelled(destination))) {
+    return "its destination no longer matches " + selector;
+  }
   const bool is_outdated =
       intent.ours() && !intent.released && intent.planned_under != treatment.digest();
   return is_outdated ? "the rules for its guest changed while it waited" : "";
 }
 
-// A move of a job that is held waits for as long as the hold lasts. A prepared one holds room and
-// a place under every ceiling and budget, and a pre-copy holds its guest.
-bool blocks_a_rescue(const Model& model, const Migration& migration, bool any_rescue) {
+// A move of a job that is held waits for as long as the hold lasts. It holds a place under every
+// ceiling and budget. A prepared one also holds room, and a pre-copy its guest.
+bool blocks_a_rescue(const Model& model, const Migration& migration, bool any_rescue,
+                     const std::set<std::string>& wanted_groups) {
   const Job* job = model.job_of(migration);
+  const bool waits = !may_receive(model, *migration.destination, job) ||
+                     (job && !job->may_start_moves() && is_parked(migration));
+  const auto is_wanted = [&](const Treatment::Group& group) {
+    return wanted_groups.contains(group.name);
+  };
+  const uint32_t ceiling = model.settings.max_in_flight;
+  const bool fills_cell = any_rescue && ceiling > 0 && model.totals->in_flight.size() >= ceiling;
+  if (waits && (fills_cell || std::ranges::any_of((*migration.vm)->treatment->groups, is_wanted))) {
+    return true;
+  }
   if (!any_rescue || (job && job->may_start_moves())) return false;
   if (job && is_parked(migration)) return true;
   const Job* rescue = migration.source->status->job;
@@ -557,11 +579,12 @@ void withdraw_unwanted_moves(Model& model) {
   const bool any_rescue = std::ranges::any_of(model.jobs(), [](const auto& entry) {
     return entry.second.request().urgent() && entry.second.may_start_moves();
   });
+  const std::set<std::string> wanted_groups = model.budget_claims.take_urgent_groups();
   for (const Migration* migration : model.totals->in_flight) {
     if (migration->status->committed || migration->status->one_sided) continue;
     if (const std::string why = why_against_rules(model, *migration); !why.empty()) {
       withdraw_migration(model, *migration, why);
-    } else if (blocks_a_rescue(model, *migration, any_rescue)) {
+    } else if (blocks_a_rescue(model, *migration, any_rescue, wanted_groups)) {
       withdraw_migration(model, *migration, "it waited in the way of an urgent job");
     } else if (keeps_guest_from_test(model, *migration)) {
       withdraw_migration(model, *migration, "its guest is to show whether its source is slow");
@@ -696,7 +719,8 @@ void dispatch(Model& model, Scope scope) {
     if (makes_room[guest.job] && cannot_fit(plan.wait)) plan.wait = Wait::kRoomBeingMade;
     plan.misfit = survey.misfit(index, plan.wait);
     if (plan.wait == Wait::kBudget) {
-      model.budget_claims.note_waiting(*survey.guests[index]->treatment);
+      model.budget_claims.note_waiting(*survey.guests[index]->treatment,
+                                       survey.layout.jobs[guest.job].urgent);
       if (model.budget_claims.lacks_a_count()) {
         plan.misfit =
             "its disruption budget can't be counted while a cell has no leader, or has listed "
@@ -713,10 +737,8 @@ void dispatch(Model& model, Scope scope) {
     job.stuck.reset();
     vm.host().watch.has_sent = true;
     if (guest.tests_its_host) vm.host().watch.tested_at = model.awake();
-    if (narrows_spread && job.request().destination().empty()) {
-      model.edit(vm).gathered_in = survey.hosts[destination]->rack();
-      model.save(vm);
-    }
+    note_gathering(model, vm, *survey.hosts[destination],
+                   narrows_spread && job.request().destination().empty());
     start(model, job, vm, *survey.hosts[guest.host], *survey.hosts[destination], parked,
           forwarders);
   }

@@ -22,12 +22,22 @@ Places BudgetClaims::take_grants() {
   return std::exchange(granted_, {});
 }
 
-void BudgetClaims::note_waiting(const Treatment& treatment) {
+void BudgetClaims::note_waiting(const Treatment& treatment, bool is_urgent) {
   for (const Treatment::Group& group : treatment.groups) {
     Request& request = waiting_[group.name];
     ++request.places;
     request.max_moving = group.max_moving;
+    request.is_urgent |= is_urgent;
+    if (is_urgent) urgent_groups_.insert(group.name);
   }
+}
+
+std::set<std::string> BudgetClaims::take_urgent_groups() {
+  return std::exchange(urgent_groups_, {});
+}
+
+void BudgetClaims::note_claim_of_another_cell(const api::BudgetPlaces& claim) {
+  urgent_groups_.insert(claim.urgent_groups().begin(), claim.urgent_groups().end());
 }
 
 api::BudgetPlaces BudgetClaims::claim(uint64_t id, const Places& moving) {
@@ -42,6 +52,7 @@ api::BudgetPlaces BudgetClaims::claim(uint64_t id, const Places& moving) {
     if (places == 0) continue;
     claimed_[group] = {places, request.max_moving};
     (*claim.mutable_places())[group] = places;
+    if (request.is_urgent) claim.add_urgent_groups(group);
   }
   return claim;
 }

@@ -11,6 +11,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "core/fleet/api.pb.h"
@@ -22,7 +23,10 @@ class BudgetClaims {
  public:
   // For the planner. The guests that still wait must be noted again after each plan.
   Places take_grants();
-  void note_waiting(const Treatment& treatment);
+  void note_waiting(const Treatment& treatment, bool is_urgent = false);
+  // The groups in which an urgent job, of any cell, has waited for a place since the last call.
+  std::set<std::string> take_urgent_groups();
+  void note_claim_of_another_cell(const api::BudgetPlaces& claim);
 
   // `moving` counts this cell's moves in flight. A claim replaces the one before, and has no places
   // if no guest waits for any that this cell could be granted.
@@ -38,12 +42,14 @@ class BudgetClaims {
   struct Request {
     uint32_t places = 0;
     uint32_t max_moving = 0;
+    bool is_urgent = false;
   };
 
   std::map<std::string, Request> waiting_;
   std::map<std::string, Request> claimed_;
   uint64_t claim_id_ = 0;
   Places granted_;
+  std::set<std::string> urgent_groups_;
   bool lacks_a_count_ = false;
 };
 

@@ -60,8 +60,9 @@ struct HostStatus {
   uint64_t addressee = 0;  // the boot that orders go to; 0 while there is no connection
   Stamp as_of = 0;         // the orders that it has answered; 0 = not heard in this term
 
-  uint64_t used_pages = 0;    // including the guests that are on their way there
-  std::vector<Label> labels;  // anti-affinity labels, of the same guests
+  uint64_t used_pages = 0;     // including the guests that are on their way there
+  std::vector<Label> labels;   // anti-affinity labels, of the same guests
+  std::vector<Label> members;  // those of the living guests that are placed here, heard or not
 
   // What it adds to the figures of its unfinished job.
   const Job* job = nullptr;

@@ -64,8 +64,9 @@ struct Layout {
     bool open = true;         // may be given guests, when steady
     Index job = kNone;
     Stage stage = Stage::kSettled;
-    std::vector<Label> labels;  // of its guests, and of those on their way
-    Index kind = 0;             // hosts of one kind can run the same guests
+    std::vector<Label> labels;   // of its guests, and of those on their way
+    std::vector<Label> members;  // for a spread: each living guest once, where it is or is bound
+    Index kind = 0;              // hosts of one kind can run the same guests
     // Its speed each way, if it has proved slow; otherwise 0.
     double sent_mbit = 0;
     double received_mbit = 0;
@@ -138,6 +139,7 @@ struct Layout {
     Stage stage = Stage::kRunning;
     Label label = 0;
     double seconds_left = 0;
+    bool may_stay = false;  // its guest has yet to start on the destination
   };
 
   // A ceiling of 0 is none.

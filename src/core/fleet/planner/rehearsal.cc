@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/fleet/planner/make_room.h"
+#include "core/fleet/planner/spread.h"
 #include "core/fleet/planner/waves.h"
 
 namespace ferry::fleet {
@@ -22,6 +23,7 @@ void carry(Layout& layout, Layout::Guest& guest, Index destination) {
   if (guest.label) {
     std::erase(from.labels, guest.label);
     to.labels.push_back(guest.label);
+    move_member(layout, guest.label, guest.host, destination);
   }
   guest.host = destination;
 }

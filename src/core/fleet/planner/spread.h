@@ -22,10 +22,10 @@ class Spread {
   void place(const Layout::Guest& guest, Index host, int sign = 1);
 
  private:
-  // A move may be aborted, so a guest that is leaving still counts against newcomers.
+  // A move between racks may be aborted, so its guest may end in either, and is sure of neither.
   struct Members {
-    int present = 0;
-    int leaving = 0;
+    int most = 0;
+    int fewest = 0;
   };
 
   Members& members(Label label, Index host) const;
@@ -33,5 +33,7 @@ class Spread {
   const Layout& layout_;
   mutable std::optional<std::map<std::pair<Label, Index>, Members>> racks_;  // counted on first use
 };
+
+void move_member(Layout& layout, Label label, Index source, Index destination);
 
 }  // namespace ferry::fleet

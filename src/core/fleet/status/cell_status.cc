@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "core/fleet/model/gatherings.h"
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/status/concerns.h"
 #include "core/fleet/status/job_views.h"
@@ -203,18 +204,11 @@ void add_concerns(const Migration& migration, api::CellStatus& status) {
 void add_narrowed_spread(const Model& model, const Vm& vm, api::CellStatus& status) {
   const Host& home = vm.host();
   if (vm.intent->gathered_in != home.rack() || !vm.status->is_alive()) return;
-  const std::string& group = vm.spec->anti_affinity();
-  for (const auto& [id, host] : model.hosts()) {
-    if (host.rack() != home.rack()) continue;
-    for (const Vm* other : *host.vms) {
-      if (other == &vm || other->spec->anti_affinity() != group || !other->status->is_alive())
-        continue;
-      add_concern(status, api::Concern::spread_narrowed, vm.name(),
-                  fmt::format("{} had to join {}, of its group {}, in rack {}", vm.name(),
-                              other->name(), group, home.rack()));
-      return;
-    }
-  }
+  const std::vector<const Vm*> fellows = fellows_in(model, vm, home.rack());
+  if (fellows.empty()) return;
+  add_concern(status, api::Concern::spread_narrowed, vm.name(),
+              fmt::format("{} had to join {}, of its group {}, in rack {}", vm.name(),
+                          fellows[0]->name(), vm.spec->anti_affinity(), home.rack()));
 }
 
 }  // namespace

@@ -107,6 +107,9 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
     const Life::Life life = vm->status->recorded.life;
     const bool may_have_come = life == Life::ALIVE && status.reachable && !vm->status->moving;
     if ((life == Life::CREATING || may_have_come) && !contains(images, vm)) add(*vm->spec);
+    const Label label = label_of(vm->spec->anti_affinity());
+    if (label && (vm->status->is_alive() || life == Life::CONFLICT))
+      status.members.push_back(label);
     if (!is_to_be_emptied || !vm->status->can_be_planned()) continue;
     ++status.waiting_guests;
     status.waiting_pages += vm->spec->pages();

@@ -39,18 +39,18 @@ void BudgetBroker::collect_claim(const std::string& cell) {
     if (answer.budgets().places().empty()) {
       busy_cells_.erase(cell);
     } else {
-      settle_claim(cell, answer.budgets().claim());
+      settle_claim(cell, answer.budgets());
     }
   });
 }
 
-void BudgetBroker::settle_claim(const std::string& cell, uint64_t claim) {
+void BudgetBroker::settle_claim(const std::string& cell, const api::BudgetPlaces& claim) {
   Question question;
-  question.mutable_held_budgets();
-  leaders_.ask_all(question, [this, cell, claim](const std::vector<Answer>& answers) {
+  *question.mutable_held_budgets() = claim;
+  leaders_.ask_all(question, [this, cell, id = claim.claim()](const std::vector<Answer>& answers) {
     Question verdict;
     api::BudgetPlaces& elsewhere = *verdict.mutable_settle_budgets();
-    elsewhere.set_claim(claim);
+    elsewhere.set_claim(id);
     elsewhere.set_incomplete(answers.empty() || std::ranges::any_of(answers, &Answer::has_error));
     for (const Answer& answer : answers) {
       if (answer.budgets().incomplete()) elsewhere.set_incomplete(true);

@@ -16,7 +16,7 @@ class BudgetBroker {
  private:
   void start_rounds();
   void collect_claim(const std::string& cell);
-  void settle_claim(const std::string& cell, uint64_t claim);
+  void settle_claim(const std::string& cell, const api::BudgetPlaces& claim);
 
   const Services& services_;
   Leaders& leaders_;

@@ -50,6 +50,9 @@ void show_job(Registry& registry, const std::string& cell, const api::Job& job) 
     if (*state != '\0') labels["state"] = state;
     family<Gauge>(registry, std::string("job_") + name, help).Add(labels).Set(value);
   };
+  family<Gauge>(registry, "job_kind", "1 for the kind that it is of.")
+      .Add({{"cell", cell}, {"job_id", job.id()}, {"kind", api::JobRequest::Kind_Name(job.kind())}})
+      .Set(1);
   const api::Job::Vms& vms = job.vms();
   // Each guest is in one state here, so one that was moved and is now in another is left out.
   const uint32_t moved = vms.total() - vms.waiting() - vms.moving() - vms.lost();

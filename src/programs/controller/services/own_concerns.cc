@@ -53,8 +53,7 @@ void OwnConcerns::check_store(store::Client& store) {
   const bool any_answers =
       std::ranges::any_of(members, [](const auto& one) { return one.second.has_value(); });
   for (const auto& [member, alarms] : members) {
-    note(api::Concern::store_member_down, member,
-         alarms || !any_answers ? "" : "no answer: " + alarms.error());
+    note(api::Concern::store_member_down, member, alarms || !any_answers ? "" : alarms.error());
     note(api::Concern::store_alarm, member, alarms.value_or(""));
   }
   if (any_answers || members.empty()) has_checked_store_ = true;
