@@ -89,7 +89,18 @@ export function HostPage({ id }: { id: string }) {
             />
           </Panel>
           <Panel title="Guests">
-            <Loaded from={vms}>{(all) => <GuestTable vms={all} />}</Loaded>
+            <Loaded from={vms}>
+              {(all) => (
+                <GuestTable
+                  vms={all}
+                  empty={
+                    host.migrations_in + host.migrations_out > 0
+                      ? "No guest runs here, but moves that are under way need this host."
+                      : "No guests."
+                  }
+                />
+              )}
+            </Loaded>
           </Panel>
           {!!host.unknown_domains?.length && (
             <Panel title="Domains that Ferry does not know">

@@ -87,11 +87,11 @@ export function MigrationTable({ migrations, first }: { migrations: Migration[];
   );
 }
 
-export const GuestTable = ({ vms }: { vms: Vm[] }) => (
+export const GuestTable = ({ vms, empty = "No guests." }: { vms: Vm[]; empty?: string }) => (
   <Table
     rows={vms.toSorted((a, b) => byName(a.id, b.id))}
     keyOf={({ uid }) => uid}
-    empty="No guests."
+    empty={empty}
     columns={{
       Guest: ({ id, uid, name_conflict }) => (
         <a href={link(`guests/${name_conflict ? uid : id}`)}>

@@ -252,7 +252,10 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
   if (!at_source && result == Outcome::ABORTED && seen.committed_at > 0) {
     seen.refused_at = model_.ask(*migration->source);
   }
-  if (outcome.has_last_report() && !is_cleared_away(*migration, seen, outcome)) {
+  const bool has_no_figures =
+      !at_source && result == Outcome::DIED && outcome.last_report().stall_us() == 0;
+  seen.lost_its_figures |= has_no_figures;
+  if (outcome.has_last_report() && !has_no_figures && !is_cleared_away(*migration, seen, outcome)) {
     note_figures(*migration, outcome.last_report());
   }
   seen.is_orphaned |= !at_source && result == Outcome::LOST;

@@ -99,7 +99,8 @@ class Planner {
   // The oldest go first.
   void release_parked() {
     for (Index index = 0; index < layout_.flows.size(); ++index) {
-      const auto& [source, destination, job, stage, label, seconds_left] = layout_.flows[index];
+      const auto& [source, destination, job, stage, label, seconds_left, may_stay] =
+          layout_.flows[index];
       if (stage != FlowStage::kParked) continue;
       const bool is_test = layout_.hosts[source].under_test && !layout_.hosts[destination].suspect;
       const bool go = layout_.hosts[source].steady && layout_.hosts[destination].steady &&

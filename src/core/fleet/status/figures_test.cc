@@ -95,6 +95,34 @@ TEST_F(Figures, AMoveThatIsLostWithItsDestinationKeepsItsBound) {
   EXPECT_GE(move().stall_at_most_s(), 8);
 }
 
+TEST_F(Figures, ADeathWithNoFiguresLeavesTheStallThatWasKnown) {
+  split();
+  wire::MigrationReport& side = *destination.images.at("vm").inbound;
+  side.set_stall_us(7'000'000);
+  rig.run(500ms);
+  side.clear_stall_us();
+  rig.hosts.kill_guest(destination, "vm");
+  await(api::Migration::lost);
+  rig.run(5s);
+  EXPECT_EQ(move().stall_s(), 7);
+  EXPECT_GT(move().stall_at_most_s(), 7);
+}
+
+TEST_F(Figures, ABackupsLabelsGoThoughAnElectionComesBeforeTheirHostIsHeard) {
+  const Store backup = rig.store;
+  rig.command("label_vm { vm: 'vm' set: 'tier=db' }");
+  split();
+  destination.cut = true;
+  rig.depose();
+  rig.store = backup;
+  ++rig.store_id;
+  for (int term = 0; term < 2; ++term, rig.run(2s)) elect();
+  destination.cut = false;
+  await(api::Migration::completed);
+  rig.run(2s);
+  EXPECT_THAT(rig.vm("vm").labels(), ElementsAre("tier=db"));
+}
+
 TEST_F(Figures, RejectedFramesAreTheSumOfBothEndsUnderAnyLeader) {
   split();
   rig.hosts.pages_per_step = 64;

@@ -136,7 +136,11 @@ api::HostState Judge::state_of(const Host& host, const HostStatus& status) const
   if (status.out_for_failure && failed_in_patch) return api::cordoned;
   if (status.powered_off) return api::dead;
   if (!status.reachable) return api::unreachable;
-  if (status.safe_to_reboot && model_.locked_hosts.contains(host.name())) return api::patching;
+  const bool stays_closed = host.status->state == api::patching && phase == Phase::DONE &&
+                            host.holds().any() && host.report->guests_size() == 0;
+  if ((status.safe_to_reboot || stays_closed) && model_.locked_hosts.contains(host.name())) {
+    return api::patching;
+  }
   if (status.safe_to_reboot) return api::safe_to_reboot;
   if (status.job && phase != Phase::WAITING && phase < Phase::DONE) return api::draining;
   if (status.out_for_failure) return api::cordoned;

@@ -132,5 +132,22 @@ TEST_F(EventLogs, TheAuditTrailIsBoundedToo) {
   EXPECT_LT(stored, kKept + kKept / 5 + 30);
 }
 
+TEST_F(EventLogs, AnOldLeadersStepOfAMoveDoesNotFollowItsEnd) {
+  const auto tell = [&](uint64_t term, const std::string& move, const std::string& state) {
+    api::Event event;
+    event.set_kind("migration");
+    event.set_nonce(++added);
+    event.set_term(term);
+    event.set_migration(move);
+    event.set_state(state);
+    log.add_again(event);
+    log.flush(60s);
+    return all_in(log).size();
+  };
+  EXPECT_EQ(tell(2, "m-1", "aborted"), 1);
+  EXPECT_EQ(tell(1, "m-1", "preparing"), 1);
+  EXPECT_EQ(tell(1, "m-2", "preparing"), 2);
+}
+
 }  // namespace
 }  // namespace ferry::controller
