@@ -290,6 +290,7 @@ class Survey {
          .job = index_of(job),
          .stage = job && !written_off ? stage_of(phase) : HostStage::kSettled,
          .labels = host.status->labels,
+         .members = host.status->members,
          .last_resort = is_last_resort(model_, host),
          .suspect = is_suspect(model_, host),
          .kept_closed = record.quarantined || host.holds().outlast_a_patch()});
