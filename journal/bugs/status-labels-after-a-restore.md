@@ -12,6 +12,6 @@
 
 **Test.** `backup_undoes_the_labels_of_a_moved_guest` failed before the fix, and passed 5 runs of 5 after it. `Restored.AGuestThatHasMovedGetsItsLabelsFromItsHost` covers the refusal, and `Lies.ALiarLeavesNoLabelsOnAGuestFromABackup` a false claim.
 
-**Cost.** After a restore, relabelling a guest whose host is silent gets 503. By reading, the backup's labels still stay if a leader learns of the later generation from another host, and is replaced before the guest's own host reports.
+**Cost.** After a restore, relabelling a guest whose host is silent gets 503. [One gap](status-backup-labels-stay.md) was closed later.
 
 **Review.** A tester tried to break its latest fix by reading, and it held.

@@ -34,6 +34,7 @@ class Observer {
   void declare_dead(const Host& host);
   void lift_quarantine(const Host& host);
   static bool knows_labels(const Vm& vm);  // after a restore, its host may have newer ones
+  static uint64_t generation_of_outdated_labels(const Vm& vm);  // 0 if they are not
   // This leader has seen it, so it can have gone nowhere unnoticed.
   static bool has_followed(const Vm& vm);
   void relabel(const Vm& vm, const wire::Labels& labels);
