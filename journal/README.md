@@ -113,6 +113,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes of 0.3 cost the main job | `14e2698` and `a0e2bb1` |
 | [cost-of-0.4s-fixes](cost-of-0.4s-fixes.md) | what the fixes of 0.4 cost the main job | `3884011` and `82a0c24` |
 | [size-and-speed-against-0.3](size-and-speed-against-0.3.md) | what digests, whole handovers and the new page path gain and cost together, and which targets they miss | `3884011` |
+| [real-vm-suspicions](real-vm-suspicions.md) | how each suspicion about real VMs ended | |
 | [open-leads](open-leads.md) | suspicions, and how they were settled | |
 | [many-machines](many-machines.md) | a lab with no conductor, what real links did to the pacer, and the run of 2,000 real-size guests | `9ddc473`, `73dbea6`, `66ba7de` |
 | [many-machines-figures](many-machines-figures.md) | the first version's figures on up to 160 machines | |

@@ -70,7 +70,7 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
     entry.set_pages(xml.child("domain").child("memory").text().as_ullong() / (kPageBytes / kKiB));
     entry.set_under_ferry(
         (select_one(xml, "domain/devices/emulator").ends_with("/ferry-emulator") &&
-         !own_ram::is_allowed(entry.name())) ||
+         !own_ram::is_used_despite_emulator(host, entry.name())) ||
         std::ranges::count(leaving, entry.name()) > 0);
     outlines.push_back(entry.under_ferry() ? "" : outline_of(*text));
   }

@@ -78,6 +78,7 @@ Result<> ask_libvirt(const HostSettings& settings, wire::Hypervisor& host) {
   std::erase_if(bridges, [](const auto& name) { return ::if_nametoindex(name.c_str()) == 0; });
   offer(wire::kBridge, bridges);
   offer(wire::kMemoryLayout, {wire::kInRegions});
+  if (settings.accepts(HostSettings::kSanlock)) host.add_offers(kSanlockRisk);
   offer(wire::kDevice, settings.devices);
   for (const std::string& folder : settings.folders) {
     offer(wire::kFolder, {std::filesystem::path(folder) / ""});

@@ -11,6 +11,9 @@
 
 namespace ferry::qemu {
 
+// What a VM under that lock manager needs, and a host offers if it accepts the risk.
+constexpr const char* kSanlockRisk = "the risk 'sanlock'";
+
 // Tries the rights that a VM needs, and asks libvirt what it offers.
 wire::Hypervisor describe_host(const HostSettings& settings);
 

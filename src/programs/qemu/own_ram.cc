@@ -2,7 +2,11 @@
 
 #include <poll.h>
 
+#include <csignal>
+
+#include "base/files.h"
 #include "programs/qemu/domain_xml.h"
+#include "programs/qemu/pending_reboot.h"
 #include "programs/qemu/rendezvous.h"
 
 namespace ferry::qemu::own_ram {
@@ -10,6 +14,7 @@ namespace {
 
 constexpr int kLookIntervalMs = 200;
 constexpr int kPatienceForCallerMs = 2000;
+constexpr int kPatienceForKeeperMs = 10'000;
 constexpr char kEnd = 'e';
 
 bool becomes_readable(const Fd& fd, int timeout_ms) {
@@ -24,6 +29,29 @@ Fd call_keeper(const std::string& domain) {
   return ::connect(socket.get(), any, sizeof address) == 0 ? std::move(socket) : Fd();
 }
 
+// The VM may then have been off, and have been started elsewhere.
+volatile std::sig_atomic_t has_looked_away = 1;
+
+int on_lifecycle(virConnect* /*connection*/, virDomain* changed, int event, int detail,
+                 void* domain) {
+  if (event == VIR_DOMAIN_EVENT_STOPPED && detail != VIR_DOMAIN_EVENT_STOPPED_FROM_SNAPSHOT &&
+      *static_cast<const std::string*>(domain) == ::virDomainGetName(changed)) {
+    std::_Exit(0);
+  }
+  return 0;
+}
+
+// A stop and a start can both come between two looks.
+libvirt::Connection end_at_stop_of(const std::string& domain, const HostSettings& host) {
+  Result<libvirt::Connection> connection = libvirt::connect(host.libvirt);
+  if (!connection ||
+      ::virConnectDomainEventRegister(connection->get(), on_lifecycle,
+                                      const_cast<std::string*>(&domain), nullptr) < 0) {
+    return nullptr;
+  }
+  return std::move(*connection);
+}
+
 }  // namespace
 
 Result<> allow(Keeper& keeper, const HostSettings& host, const std::string& domain) {
@@ -33,26 +61,44 @@ Result<> allow(Keeper& keeper, const HostSettings& host, const std::string& doma
       ::listen(listener.get(), SOMAXCONN) != 0) {
     return fail_with_errno("can't make a socket");
   }
-  const Result<> started = keeper.start({kKeepersCommand, domain}, host);
-  return started ? keeper.share(listener) : started;
+  const Result<libvirt::Handle> found = libvirt::find(host.libvirt, domain);
+  if (!found) return fail(found.error());
+  const std::string id = std::to_string(::virDomainGetID(found->get()));
+  const Result<> started = keeper.start({kKeepersCommand, domain, id}, host);
+  if (Result<> shared = started ? keeper.share(listener) : started; !shared) return shared;
+  // It hangs up after its first look, and could not follow a revert before that.
+  const Fd first = call_keeper(domain);
+  ::shutdown(first.get(), SHUT_WR);
+  return becomes_readable(first, kPatienceForKeeperMs) ? Result<>() : fail(libvirt::kDoesNotAnswer);
 }
 
 void withdraw(const std::string& domain) {
   if (const Fd keeper = call_keeper(domain)) ::send(keeper.get(), &kEnd, 1, MSG_NOSIGNAL);
 }
 
-bool is_allowed(const std::string& domain) { return bool(call_keeper(domain)); }
-
-bool is_used_by(const std::string& live_xml) {
-  return !is_under_ferry(live_xml) || is_allowed(select_one(parse_xml(live_xml), "domain/name"));
+bool is_used_despite_emulator(const HostSettings& host, const std::string& domain) {
+  const Result<std::string> pid =
+      read_file(status_file_of(host.libvirt, domain).replace_extension(".pid"));
+  if (!pid) return bool(call_keeper(domain));
+  const std::string words =
+      read_file("/proc/" + std::to_string(std::atoi(pid->c_str())) + "/cmdline").value_or("");
+  return words.substr(0, words.find('\0')).ends_with("/qemu-system-x86_64") &&
+         words.find("chardev=ferry,") == std::string::npos;
 }
 
-void serve(const HostSettings& host, const std::string& domain) {
+bool is_used_by(const HostSettings& host, const std::string& live_xml) {
+  return !is_under_ferry(live_xml) ||
+         is_used_despite_emulator(host, select_one(parse_xml(live_xml), "domain/name"));
+}
+
+void serve(const HostSettings& host, const std::string& domain, unsigned id) {
   ::close(Keeper::kControlBlockFd);
   const Fd listener = Keeper::take_shared();
-  if (!listener) return;
+  if (!listener || ::virEventRegisterDefaultImpl() != 0) return;
+  // So that no turn of libvirt's loop waits.
+  if (::virEventAddTimeout(0, [](int /*timer*/, void* /*unused*/) {}, nullptr, nullptr) < 0) return;
+  std::signal(SIGCONT, [](int /*signal*/) { has_looked_away = 1; });
   libvirt::Connection connection;
-  std::optional<unsigned> id;  // libvirt's, at the last look
   while (true) {
     const bool is_called = becomes_readable(listener, kLookIntervalMs);
     const Fd caller(is_called ? ::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC) : -1);
@@ -60,18 +106,20 @@ void serve(const HostSettings& host, const std::string& domain) {
     if (caller && becomes_readable(caller, kPatienceForCallerMs)) ::recv(caller.get(), &word, 1, 0);
     if (word == kEnd && peer_of(caller.get()).uid == ::geteuid()) return;
 
-    const bool has_watched = connection != nullptr;
-    if (!has_watched) connection = libvirt::connect(host.libvirt).value_or(nullptr);
+    if (!connection) connection = end_at_stop_of(domain, host);
     if (!connection) continue;
     const libvirt::Lookup found = libvirt::look_up(connection.get(), domain);
     if (!found) {
       connection.reset();
+      has_looked_away = 1;
       continue;
     }
     if (!*found) return;
+    for (int turn = 0; turn < 2; ++turn)
+      ::virEventRunDefaultImpl();  // reads events, and tells them
     const unsigned running = ::virDomainGetID((*found)->get());
-    // It may have been off while libvirtd was down, and have been started elsewhere.
-    if (running == ~0U || (!has_watched && id && running != *id)) return;
+    if (running == ~0U || (has_looked_away != 0 && running != id)) return;
+    has_looked_away = 0;
     id = running;
     if (word == kAsksForOwnRam && ::virDomainSnapshotNum((*found)->get(), 0) > 0) {
       ::send(caller.get(), &word, 1, MSG_NOSIGNAL);

@@ -14,7 +14,7 @@ Result<> check_policy(Domain& domain) {
   if (::virDomainIsActive(found->get()) != 1) return fail("the domain is not running");
   const Result<std::string> live = libvirt::live_xml(*found);
   if (!live) return fail(live.error());
-  if (!own_ram::is_used_by(*live)) return fail("the domain is another guest's");
+  if (!own_ram::is_used_by(domain.host(), *live)) return fail("the domain is another guest's");
   // A libvirtd that starts in a handover finds no definition, and goes by the live domain.
   if (has_erasable_tpm(*live)) {
     return fail(
@@ -28,6 +28,15 @@ Result<> check_policy(Domain& domain) {
   if (!definition) return fail(definition.error());
   const auto description = Description::parse(as_it_runs(*live, *local) + *definition);
   return description ? domain.check(*description) : fail(description.error());
+}
+
+// Any snapshot that it has may be from an earlier time under Ferry, and so name ferry-emulator.
+void allow_reverts(const Domain& domain, const std::string& name) {
+  const Result<libvirt::Handle> found = domain.finder()();
+  const Result<std::string> live = found ? libvirt::live_xml(*found) : fail(found.error());
+  if (live && !is_under_ferry(*live) && ::virDomainSnapshotNum(found->get(), 0) == 0) return;
+  Keeper keeper;
+  std::ignore = own_ram::allow(keeper, domain.host(), name);  // it may have one already
 }
 
 }  // namespace
@@ -62,6 +71,7 @@ Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, D
   if (!layout) return fail(layout.error());
   const Notes notes{.enrolled_at_ns = guest::unix_time_ns(), .owners_stay = owners_stay};
   if (const Result<> written = notes.write(&*layout); !written) return fail(written.error());
+  allow_reverts(domain, identity.vm.value);
   return notes;
 }
 

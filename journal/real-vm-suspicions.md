@@ -1,0 +1,52 @@
+# Suspicions about real VMs
+
+*2027-01-09.* These came from the documents, the journal and independent checks by models. Each row says how one ended.
+
+## Real, and fixed
+| suspicion | entry |
+| --- | --- |
+| The command before a move can change `nvram` or a backing file | [command-changes-what-a-vm-reads](bugs/libvirt-command-changes-what-a-vm-reads.md) |
+| A VM has no definition on either host after its QEMU dies | [move-leaves-things-behind](bugs/libvirt-move-leaves-things-behind.md) |
+| Shared pins take a dedicated CPU | [shared-pins](bugs/libvirt-shared-pins.md) |
+| A set of pins takes reserved CPUs | [set-of-pins-takes-reserved-cpus](bugs/libvirt-set-of-pins-takes-reserved-cpus.md) |
+| A reboot becomes a power-off | [second-reboot](bugs/libvirt-second-reboot.md), [missed-reboot-holds-too-briefly](bugs/libvirt-missed-reboot-holds-too-briefly.md) |
+| An enrolled VM dies with its old QEMU | [enrolled-vm-dies-with-its-old-qemu](bugs/libvirt-enrolled-vm-dies-with-its-old-qemu.md) |
+| An enrolled VM's shutdown is called a loss | [unwatched-end-is-a-loss](bugs/libvirt-unwatched-end-is-a-loss.md) |
+| An enrolment ignores a volume's owner | [enrolment-ignores-a-volumes-owner](bugs/libvirt-enrolment-ignores-a-volumes-owner.md) |
+| A move undoes a watchdog's pause | [watchdog-at-the-stop](bugs/libvirt-watchdog-at-the-stop.md) |
+| A QEMU that runs as root stalls a host; sanlock loses a version | [missing-guards-fail-open](bugs/libvirt-missing-guards-fail-open.md) |
+| A VM that has ended is called enrolled | [start-vm-starts-a-second-copy](bugs/deploy-start-vm-starts-a-second-copy.md) |
+
+## Real, and open
+[A define on a waiting copy](bugs/libvirt-define-on-a-waiting-copy.md), [autostart at an arrival](bugs/libvirt-autostart-gaps.md) and [a dropped domain](bugs/libvirt-drops-a-domain.md).
+
+## Does not happen
+| suspicion | the run that shows it |
+| --- | --- |
+| A power-off in a handover leaves no definition | `vm_that_powers_off_in_a_handover_loses_its_definition` |
+| A stale pin blocks a name | `test_a_keeper_that_is_killed_is_replaced_and_the_name_comes_free`, `test_a_domain_whose_keeper_dies_with_its_ferry_qemu_is_cleared_away` |
+| A `cont` starts a waiting copy | `monitor_cont_loses_writes`, `test_a_virsh_resume_that_lands_in_the_load_leaves_the_vm_running` |
+
+## Only read
+| suspicion | what the code says |
+| --- | --- |
+| A failed probe wipes a source's `no_hybrid` | It does, for 5 s. `Vm::track()` checks the host again, so no write is missed |
+| `<kernel>` and `<initrd>` are not checked to be the same files | True. Each host's own are used from the next reset, as under `virsh migrate`. The contents of `<nvram>` travel with the VM |
+| An abort after the Load spoils a qcow2's bitmaps | A VM whose bitmaps libvirt knows has checkpoints, and can't move |
+| `virsh guest-agent-timeout` is not carried | True. No call of libvirt's reads it, and `virsh migrate` drops it too |
+| `ferry vm create` refuses a CPU model that the host has only in part | True. It says so, before any harm |
+| A destination whose data disk hangs takes no VM | True. The VM stays where it runs |
+| A change is confirmed just after `ferry-qemu` and its keeper have died | True, for up to a second, on a domain that is off |
+| Features in MSRs go unchecked; `placement='auto'` binds late; unknown domains' pins are not counted | Not tried. The first two need real hardware |
+| An agent or a VM of 0.3 loses a change or a destroy | That code can't be mended |
+
+## libvirt's results
+`libvirt::look_up()` is the only caller of `virDomainLookupByName`, and answers present, absent or unknown. These results are still dropped:
+
+| call | why that is safe |
+| --- | --- |
+| two calls in `ChangeGuard` | They are made only to wait |
+| `virDomainSetTime` | The next reading of the clock shows a failure |
+| three defines in `Domain` | The definition stays owed, and the next look tries again |
+| the undefine in `Leftovers` | The definition can't be started, and the VM's next arrival replaces it |
+| `virConnectGetVersion` | The version is only shown, and is asked again in a minute |
