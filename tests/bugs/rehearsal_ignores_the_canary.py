@@ -26,7 +26,7 @@ def check():
     for name, host, mib, tier, *group in map(str.split, GUESTS.split(",")):
         more = {
             "labels": [f"tier={tier}"],
-            "host_selector": "disk=ssd" * (tier == "ssd"),
+            **({"host_selector": "disk=ssd"} if tier == "ssd" else {}),
             "anti_affinity": "".join(group),
         }
         fleet.boot(name, host, int(mib), more=more, accesses_per_s=5)
