@@ -504,7 +504,7 @@ components:
           type: array
           description: The active domains of its libvirt that are not its guests, as last heard
           items: {type: object, required: [name, memory_mib], properties: {name: {type: string}, memory_mib: {type: integer}}}
-        only_in_store: {type: boolean, description: "Only in the answer to a cordon, if the host is away or has not put that on its disk within a second. The cordon holds, but would go with the store"}
+        only_in_store: {type: boolean, description: "Only in the answer to a cordon, if the host is away or has not put that on its disk within a second. The cordon holds, and other hosts soon keep it for one that is away"}
         blocker: {type: string, description: "What keeps it from being empty, apart from its guests: unknown domains, a silent libvirt, an agent that can't tell, a disk that can't be written, or a lost guest's image"}
         vms: {type: integer, description: "Its images, or the guests on record if this leader has no report of it"}
         migrations_in: {type: integer}
@@ -551,7 +551,7 @@ components:
         id: {type: string, description: "Its name, which is only a label"}
         uid: {type: string, description: "Unique, and the same for all of its life"}
         name_conflict: {type: boolean, description: Another guest of its cell has the same name}
-        only_in_store: {type: boolean, description: "Only in the answer to a change of labels, if its host is away or has not put them on its disk within a second. They hold, but would go with the store"}
+        only_in_store: {type: boolean, description: "Only in the answer to a change of labels, if its host is away or has not put them on its disk within a second. They hold, and other hosts soon keep them for one that is away"}
         foreign_qemu: {type: boolean, description: "It was enrolled as it ran, and is still in the QEMU that it had then"}
         enrolled: {type: boolean, description: "It is `stopped` only because its domain has yet to come under Ferry. That domain may well be running, and this needs no attention"}
         unmovable: {type: string, description: "Why it can't be moved, as its host last said"}

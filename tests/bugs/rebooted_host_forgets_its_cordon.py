@@ -4,6 +4,7 @@ Breaks rolls.md: "A host also remembers that you cordoned or evacuated it. If th
 
 Scene: a backup is taken. A host that has a guest is cordoned for bad memory. The store is lost, and the host crashes before the backup is restored.
 With `evacuate` it is being evacuated instead. With `control` it does not crash. With `uncordon` the cordon is lifted first, and must not come back.
+With `old_disks` too, the store goes back in that way, which by itself closes no host.
 
 Cause: State::set_service (core/host/state.cc) saved `closed_at` on the disk only if `stays_closed`, which is set only once the host is empty.
 Until then it is in the run folder, which a reboot clears.
@@ -18,6 +19,7 @@ def check():
     member = fleet.controllers["c0"]
     fleet.boot("db", "r0h0")
     assert member.ask_store("backup", str(BACKUP)).returncode == 0
+    member.remember_disk()
     if "evacuate" in sys.argv:
         fleet.post("jobs", kind="evacuate", hosts=["r0h0"], not_before=time.time() + 3600)
     else:
@@ -35,9 +37,15 @@ def check():
     until(lambda: fleet.call("GET", "/v1/hosts/r0h0")[0] is None, "the leader to stop", 30)
     if not CONTROL:
         fleet.reboot("r0h0")
-    assert member.ask_store("recover", "--from", str(BACKUP)).returncode == 0
-    member.boot()
+    if "old_disks" in sys.argv:
+        member.power_off("old")()
+    else:
+        assert member.ask_store("recover", "--from", str(BACKUP)).returncode == 0
+        member.boot()
     until(lambda: fleet.get("hosts/r0h0")["reachable"], "the host", 60)
+    if is_lifted and "old_disks" in sys.argv:
+        is_closed = within(3, lambda: fleet.get("hosts/r0h0")["state"] != "in_service")
+        return "a cordon that had been lifted came back" if is_closed else None
     if is_lifted:
         # Any host that was down in a restore is closed, but a remembered cordon gives the reason.
         if "was down when the store was restored" not in fleet.get("hosts/r0h0")["reason"]:

@@ -2,6 +2,7 @@
 
 Scene: the backup is from r0h0's soak. The roll ends, and r0h0 is evacuated, rebooted and uncordoned. Then the store is restored.
 With `crash`, r0h0 reboots while it is in service, and the roll must fail it.
+With `late` it is first heard after the roll has been resumed.
 
 Cause: `find_past_harm` (jobs/health.cc) asks the restored record whether the host was in service when it rebooted.
 """
@@ -29,8 +30,12 @@ def check():
         fleet.post("hosts/r0h0/uncordon")
         until(lambda: not fleet.hosts["r0h0"].ask().get("cordoned"), "the host to open", 60)
 
+    start = fleet.hosts["r0h0"].crash() if "late" in sys.argv else None
     restore(fleet)
     until(lambda: roll()["state"] != "cancelled", "the restored roll", 60)
+    if start:
+        fleet.post(f"jobs/{job}/resume")
+        start()
     until(lambda: all_hosts_heard(fleet), "the hosts", 60)
     failures = within(60 if is_crash else 3, lambda: roll().get("failures"))
     if bool(failures) != is_crash:

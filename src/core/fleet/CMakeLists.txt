@@ -17,6 +17,7 @@ ferry_library(ferry_fleet
   status/forwarders.cc status/routes.cc status/judge_guests.cc status/judge_hosts.cc status/reconciler.cc
   status/job_report.cc status/job_views.cc status/views.cc status/cell_status.cc status/ended_jobs.cc
   status/failed_jobs.cc status/patch_end.cc jobs/last_look.cc jobs/forgotten.cc
+  jobs/missed_words.cc
   jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/dispatch.cc jobs/steering.cc jobs/commands.cc
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
   model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc

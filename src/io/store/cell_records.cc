@@ -97,6 +97,23 @@ Result<std::vector<Entry>> CellRecords::load() {
   return load();
 }
 
+Result<> CellRecords::finish_for(Client& client, const CellId& cell) {
+  const auto found = client.commit(
+      Transaction().read({keys::records(cell) + kUnfinished}).read({keys::fence(cell)}));
+  if (!found) return fail(found.error());
+  if (found->entries.size() < 2) return {};
+  const Revision fence = found->entries[1].written_at;
+  const std::string term_name = "finisher-" + std::to_string(fence);
+  const auto fenced = client.commit(Transaction()
+                                        .if_written_at(keys::fence(cell), fence)
+                                        .put(keys::fence(cell), opening_fence(term_name)));
+  if (!fenced) return fail(fenced.error());
+  if (!fenced->succeeded)
+    return fail("another controller writes the records of cell " + cell.value);
+  const auto loaded = CellRecords(client, cell, term_name).load();
+  return loaded ? Result<>() : fail(loaded.error());
+}
+
 Result<std::vector<Entry>> CellRecords::join_pieces(std::vector<Entry> entries) {
   const std::string prefix = keys::records(cell_);
   pieces_.clear();

@@ -36,6 +36,9 @@ class CellRecords {
   // What the transaction that elects the leader must write to the fence.
   static std::string opening_fence(const std::string& term_name);
 
+  // For a cell that will have no leader again: finishes a write that its last one left unfinished.
+  static Result<> finish_for(Client& client, const CellId& cell);
+
   // Call one at a time. Both keep trying while the store is out of reach, and fail only if the term
   // has ended or been abandoned, or the store refuses a write for good.
   Result<std::vector<Entry>> load();

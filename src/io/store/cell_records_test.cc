@@ -26,11 +26,15 @@ class FakeStore : public Client {
     if (transaction.request().ByteSizeLong() > 1536 * kKiB || commits_left-- <= 0) {
       return {Refusal::kForGood, "too large"};
     }
+    Committed committed{.succeeded = true};
     for (const auto& step : transaction.request().success()) {
+      if (const auto read = values.find(step.range().key()); read != values.end()) {
+        committed.entries.push_back({read->first, read->second});
+      }
       if (step.has_put()) values[step.put().key()] = step.put().value();
       if (step.has_delete_range()) values.erase(step.delete_range().key());
     }
-    return Committed{.succeeded = true};
+    return committed;
   }
 
   StoreResult<Committed> commit_in_group(const Transaction& transaction) override {
@@ -122,6 +126,16 @@ TEST_F(Records, ALeaderLoadsAllOfAWriteOrNoneOfIt) {
       }
     }
   }
+}
+
+TEST_F(Records, AnotherCellFinishesTheWriteOfOneThatIsGone) {
+  std::vector<CellRecords::Change> changes(300);
+  for (size_t vm = 0; vm < changes.size(); ++vm) changes[vm] = {"vm/" + std::to_string(vm), "new"};
+  store.commits_left = 1;
+  ASSERT_FALSE(records->apply(changes));
+  store.commits_left = 1000;
+  ASSERT_TRUE(CellRecords::finish_for(store, CellId("cell")));
+  EXPECT_EQ(store.values.size(), changes.size() + 1);  // and the fence
 }
 
 TEST_F(Records, AWriteThatIsRefusedForGoodIsNotRepeated) {

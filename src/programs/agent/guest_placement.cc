@@ -3,6 +3,7 @@
 #include "io/memory/numa.h"
 #include "programs/agent/guest.h"
 #include "programs/qemu/placement.h"
+#include "wire/census.h"
 
 namespace ferry::agent {
 
@@ -30,11 +31,21 @@ void Guest::tell_of_huge_pages(const std::string& failure) {
 
 // The package's prerm looks for this file, and shows its text.
 Result<> Guest::mark_if_new() const {
-  const bool is_enrolled = is_enrolled_as_it_runs();
-  if (spec().regions_size() <= 1 && !is_enrolled) return {};
-  const char* why =
-      is_enrolled ? "it was enrolled as it ran\n" : "its memory is in several parts\n";
-  return write_file(folder_ / "needs-0.4", why, Readers::kEveryone);
+  // Its QEMU would get the library of 0.3, which feigns success for each request that it lacks.
+  constexpr std::string_view kUnstarted = "its domain has yet to start\n";
+  const std::filesystem::path mark = folder_ / "needs-0.4";
+  const std::string_view why = is_enrolled_as_it_runs()    ? "it was enrolled as it ran\n"
+                               : spec().regions_size() > 1 ? "its memory is in several parts\n"
+                               : is_unstarted_vm()         ? kUnstarted
+                                                           : "";
+  if (!why.empty()) return write_file(mark, why, Readers::kEveryone);
+  if (read_file(mark) == kUnstarted) ::unlink(mark.c_str());
+  return {};
+}
+
+bool Guest::is_unstarted_vm() const {
+  const wire::GuestCondition now = condition();
+  return !inbound() && (now.awaits_domain() || now.unmovable() == wire::kOutsideFerry);
 }
 
 }  // namespace ferry::agent

@@ -26,6 +26,7 @@ Exit run_member(Client&, const Json& given) {
   static std::atomic<bool> stop = false;
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { stop = true; });
   std::signal(SIGPIPE, [](int) {});
+  must(check_snapshot_keeper());
   run_store_member(settings_from(given), stop);
   return Exit::kOk;
 }

@@ -4,6 +4,7 @@
 #include <seccomp.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <memory>
@@ -81,6 +82,13 @@ Result<> start_keeper(const fs::path& memory, const fs::path& disk) {
   return {};
 }
 
+// Lets a member run where seccomp filters are forbidden. Off because its disk is then damaged by a
+// power cut between a snapshot and the next checkpoint. See journal/bugs/store-no-keeper.md.
+bool may_do_without() {
+  const char* word = std::getenv("FERRY_STORE_WITHOUT_KEEPER");
+  return word != nullptr && std::string_view(word) == "true";
+}
+
 }  // namespace
 
 std::vector<std::string> with_snapshot_keeper(std::vector<std::string> etcd, const fs::path& memory,
@@ -89,11 +97,24 @@ std::vector<std::string> with_snapshot_keeper(std::vector<std::string> etcd, con
   return etcd;
 }
 
+Result<> check_snapshot_keeper() {
+  if (may_do_without()) return {};
+  const pid_t trial = ::fork();
+  if (trial == 0) ::_exit(hold_back_syncs() ? 0 : 1);
+  int status = 0;
+  if (trial < 0 || ::waitpid(trial, &status, 0) < 0)
+    return fail_with_errno("can't start a process");
+  if (status == 0) return {};
+  return fail(
+      "this system forbids the seccomp filter that keeps a power cut from damaging the store's "
+      "disk; allow it, or set FERRY_STORE_WITHOUT_KEEPER=true");
+}
+
 void become_etcd_if_asked(std::span<char*> arguments) {
   if (arguments.size() < 5 || arguments[1] != kKeeperFlag) return;
-  // Without a keeper, the disk counts as damaged from a snapshot until the next checkpoint.
   if (const Result<> started = start_keeper(arguments[2], arguments[3]); !started) {
     log_warning("no_snapshot_keeper", {{"reason", started.error()}});
+    if (!may_do_without()) ::_exit(1);
   }
   ::execv(arguments[4], &arguments[4]);
   ::_exit(127);

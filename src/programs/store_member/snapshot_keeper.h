@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
+
 // A member that is far behind is sent a snapshot. etcd syncs that, notes in its log that it goes on
 // from there, and confirms writes again. But a sync in memory saves nothing, and the disk would
 // have a log with a gap. So each fsync() of etcd's waits, by a seccomp filter, until a second
@@ -17,6 +19,9 @@ namespace ferry::store_member {
 std::vector<std::string> with_snapshot_keeper(std::vector<std::string> etcd,
                                               const std::filesystem::path& memory,
                                               const std::filesystem::path& disk);
+
+// Fails if this system forbids that, unless the operator does without. Call it before any thread.
+Result<> check_snapshot_keeper();
 
 // For main(), before it starts a thread. Returns only if the arguments are not such a command.
 void become_etcd_if_asked(std::span<char*> arguments);

@@ -2,6 +2,7 @@
 
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/missed_words.h"
 #include "core/fleet/jobs/pending.h"
 
 namespace ferry::fleet {
@@ -26,13 +27,6 @@ void keep_as_failed(Model& model, const Host& host, const std::string& reason) {
   }
   model.edit(host).holds.place(Hold::kFailure, model.unix_time(), reason);
   cancel_reopening(model.edit(host));
-}
-
-// A host that has rebooted since may have only the date left, and no cordon.
-void recall_closing(Model& model, const Host& host) {
-  if (host.report->closed_at() <= host.intent->closed_at) return;
-  model.edit(host).closed_at = host.report->closed_at();
-  keep_closed(model, host, "it was cordoned or evacuated by an order that the store has lost");
 }
 
 // No leader of the last store reached this boot, so nobody can tell what the host was not told.
@@ -95,9 +89,25 @@ void recall_later_roll(Model& model, const Host& host) {
 
 }  // namespace
 
+// A host that has rebooted since may have only the date left, and no cordon.
+void recall_closing(Model& model, const Host& host, uint64_t closed_at) {
+  if (closed_at <= host.intent->closed_at) return;
+  model.edit(host).closed_at = closed_at;
+  keep_closed(model, host, "it was cordoned or evacuated by an order that the store has lost");
+}
+
+wire::Relabelling relabelling_of(const Vm& vm) {
+  wire::Relabelling change;
+  change.set_vm(vm.spec->vm());
+  *change.mutable_labels() = vm.spec->labels();
+  change.set_at(vm.intent->relabelled_at);
+  return change;
+}
+
 void recall_forgotten(Model& model, const Host& host) {
   recall_later_roll(model, host);
-  recall_closing(model, host);
+  recall_closing(model, host, host.report->closed_at());
+  hear_missed_words(model, host);
   recall_failure(model, host);
   recall_untried_patch(model, host);
   recall_run(model, host);

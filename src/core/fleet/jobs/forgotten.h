@@ -8,5 +8,10 @@ namespace ferry::fleet {
 
 // Call it when a leader first believes a host, before that is given any order.
 void recall_forgotten(Model& model, const Host& host);
+// Cordons the host, if an operator closed it at that date and the store knows of nothing as late.
+void recall_closing(Model& model, const Host& host, uint64_t closed_at);
+
+// The latest change of its labels, as a host keeps it.
+wire::Relabelling relabelling_of(const Vm& vm);
 
 }  // namespace ferry::fleet

@@ -1,6 +1,7 @@
 // What a leader whose store has gone back makes of its hosts' memories.
 #include <gmock/gmock.h>
 
+#include "core/fleet/model/host_record.h"
 #include "core/fleet/testing/rig.h"
 
 namespace ferry::fleet::testing {
@@ -107,6 +108,49 @@ TEST_P(Forgotten, ARunOfThePatchCommandHoldsUpAnUncordon) {
   rig.cell->set_patch_locks({});
   rig.run(5s);
   EXPECT_FALSE(host.self.cordoned());
+}
+
+TEST_P(Forgotten, ACordonThatItsHostMissedReturnsOnTheWordOfTwoOthers) {
+  for (const std::string keeper : {"r0h1", "r0h2"}) {
+    if (keeper == "r0h2") {
+      EXPECT_EQ(rig.host("r0h0").state(), api::in_service);
+      rig.hosts.add(keeper, "r0", 1024);
+      rig.hosts_file.push_back({keeper, "r0"});
+    }
+    wire::Standing::Missed& word = *rig.hosts[keeper].past.mutable_standing()->add_missed();
+    word.set_host("r0h0");
+    word.set_closed_at(1);
+    go_back_to(Store(rig.store));
+  }
+  EXPECT_THAT(rig.host("r0h0").reason(), HasSubstr("an order that the store has lost"));
+  rig.command("uncordon_host: 'r0h0'");
+  rig.elect();
+  rig.run(5s);
+  EXPECT_EQ(rig.host("r0h0").state(), api::in_service);
+}
+
+TEST(TwoCells, AnUncordonByAFastClockLiftsNoCordonThatItsCellNeverSaw) {
+  const auto record_after = [](Duration wait, bool lifts, const std::string& cell) {
+    Rig rig{1, 1, 2048};
+    rig.run(wait);
+    rig.command("cordon_host { host: 'r0h0' }");
+    if (lifts) rig.command("uncordon_host: 'r0h0'");
+    records::Host record = rig.store.at("host/r0h0").host();
+    auto& seen = *record.mutable_cordons_seen();
+    seen[cell] = std::exchange(seen["cell"], 0);
+    return record;
+  };
+  const auto is_closed_by = [](const records::Host& from, records::Host to) {
+    take_over_holds(from, to);
+    return read_intent(to).holds.any();
+  };
+  records::Host lifted = record_after(60s, true, "fast");
+  const records::Host closed = record_after(0s, false, "slow");
+  EXPECT_TRUE(is_closed_by(lifted, closed));
+  EXPECT_TRUE(is_closed_by(closed, lifted));
+  (*lifted.mutable_cordons_seen())["slow"] = closed.cordons_seen().at("slow");
+  EXPECT_FALSE(is_closed_by(lifted, closed));
+  EXPECT_FALSE(is_closed_by(closed, lifted));
 }
 
 TEST(OldDisks, BringBackARollThatIsPausedIfALaterOneTookItsHostDown) {

@@ -189,6 +189,13 @@ void take_over_verdicts(const Record& from, Record& to) {
   }
 }
 
+bool has_cordon_unseen_by(const Record& record, const Record& other) {
+  return std::ranges::any_of(record.cordons_seen(), [&](const auto& placed) {
+    const auto seen = other.cordons_seen().find(placed.first);
+    return seen == other.cordons_seen().end() || seen->second < placed.second;
+  });
+}
+
 }  // namespace
 
 HostIntent read_intent(const Record& record) {
@@ -224,6 +231,13 @@ void take_over_holds(const Record& from, Record& to) {
   bool is_ours_later = to.changed_at().quarantined() > from.changed_at().quarantined() ||
                        to.changed_at().declared_dead() > from.changed_at().declared_dead();
   take_over_verdicts(from, to);
+  // Two cells' clocks may differ, so an uncordon lifts only the cordons that its cell had seen.
+  Hold unseen = has_cordon_unseen_by(from, to) ? theirs.holds[Hold::kOperator] : Hold();
+  if (!unseen.is_set && has_cordon_unseen_by(to, from)) unseen = ours.holds[Hold::kOperator];
+  for (const auto& [cell, stamp] : from.cordons_seen()) {
+    double& seen = (*to.mutable_cordons_seen())[cell];
+    seen = std::max(seen, stamp);
+  }
   for (const Hold::Owner owner : Holds::kOwners) {
     is_ours_later |= ours.holds[owner].stamp > theirs.holds[owner].stamp;
     if (!ours.holds.take(owner, theirs.holds[owner]) || owner != Hold::kFailure) continue;
@@ -233,6 +247,9 @@ void take_over_holds(const Record& from, Record& to) {
       ours.attempt.failed_in = ours.attempt.reached();
       ours.attempt.stage = Attempt::kFailed;
     }
+  }
+  if (unseen.is_set && !ours.holds.has(Hold::kOperator)) {
+    ours.holds.place(Hold::kOperator, unseen.stamp, unseen.reason);
   }
   ours.closed_at = std::max(ours.closed_at, theirs.closed_at);
   if (ours.holds.any() || to.quarantined() || to.declared_dead()) {

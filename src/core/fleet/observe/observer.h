@@ -33,6 +33,8 @@ class Observer {
   void probed(const Probe& probe, Power power);
   void declare_dead(const Host& host);
   void lift_quarantine(const Host& host);
+  // Whether a host's word of a change of labels is sound.
+  bool is_dated(const wire::Labels& labels, double at) const;
   static bool knows_labels(const Vm& vm);  // after a restore, its host may have newer ones
   static uint64_t generation_of_outdated_labels(const Vm& vm);  // 0 if they are not
   // This leader has seen it, so it can have gone nowhere unnoticed.

@@ -62,6 +62,18 @@ Result<Stays> stays_elsewhere(store::Client& store, const CellId& cell,
   return stays;
 }
 
+Result<> finish_for_merged_cells(store::Client& store, const HostsFile& listed,
+                                 const std::set<CellId>& led) {
+  const auto cells = store.list(store::Keys::under(store::keys::kLeaders));
+  if (!cells) return fail(cells.error());
+  for (const store::Entry& leader : *cells) {
+    const CellId other(leader.key.substr(store::keys::kLeaders.size()));
+    if (listed.cells.contains(other) || led.contains(other)) continue;
+    if (auto finished = store::CellRecords::finish_for(store, other); !finished) return finished;
+  }
+  return {};
+}
+
 std::string release_of(const Stay& stay) {
   return store::keys::records(stay.cell) + kAway + stay.record.name();
 }
@@ -191,6 +203,9 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
   std::set<std::string> hosts;
   for (const auto& [host, home] : listed.homes) {
     if (home == cell) hosts.insert(host);
+  }
+  if (auto finished = finish_for_merged_cells(store, listed, led); !finished) {
+    return fail(finished.error());
   }
   const auto stays = stays_elsewhere(store, cell, hosts);
   if (!stays) return fail(stays.error());
