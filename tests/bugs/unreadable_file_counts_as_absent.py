@@ -29,8 +29,8 @@ def check_outcome():
 def check_rotation():
     folder = sandbox.ROOT / "fleet"
     members = ["--controller", "c1=127.0.0.1", "--store", "s1=127.0.0.1"]
-    system.run(BIN / "ferry", "init", folder, *members)
-    rotate = lambda step: system.run(BIN / "ferry", "keys", "rotate", folder, step, "--force")
+    system.run(f"{BIN}/ferry", "init", folder, *members)
+    rotate = lambda step: system.run(f"{BIN}/ferry", "keys", "rotate", folder, step, "--force")
     rotate("trust")
     make_unreadable(folder / "controllers/c1/cert.pem")
     try:

@@ -1,6 +1,5 @@
 #include "core/fleet/jobs/forgotten.h"
 
-#include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/missed_words.h"
 #include "core/fleet/jobs/pending.h"
@@ -44,7 +43,7 @@ void doubt_unled_boot(Model& model, const Host& host) {
   keep_closed(model, host,
               "it was down when the store was restored, and may have been cordoned by an order "
               "that the store has lost");
-  if (standing.is_untried() && host.stored->level() != host.report->patch_level() &&
+  if (standing.has_untried_level() && host.stored->level() != host.report->patch_level() &&
       !host.holds().has(Hold::kFailure)) {
     keep_as_failed(model, host, "it went down in the soak of a patch that the store has lost");
   }
@@ -57,21 +56,16 @@ void recall_failure(Model& model, const Host& host) {
   keep_as_failed(model, host, standing.failure());
 }
 
-void recall_untried_patch(Model& model, const Host& host) {
+// A store that has not gone back knows better than the host how its soak and its run have ended.
+void recall_turn(Model& model, const Host& host) {
   const wire::Standing& standing = host.report->past().standing();
-  if (standing.is_untried() && !model.jobs().contains(standing.roll()) &&
-      !has_untried_patch(host)) {
-    model.edit(host).untried_level = host.report->patch_level();
+  if (standing.turned_at() > host.intent->turned_at) {
+    model.edit(host).turned_at = std::min(standing.turned_at(), model.unix_time());
+  } else if (host.stored->store() == model.leadership.store) {
+    return;
   }
-}
-
-// A store that knows of the host's turn in that roll also knows whether its lock was released.
-void recall_run(Model& model, const Host& host) {
-  const wire::Standing& standing = host.report->past().standing();
-  const bool knows_of_turn =
-      host.stored->store() == model.leadership.store && model.jobs().contains(standing.roll()) &&
-      (host.attempt().job != standing.roll() || host.phase() >= Phase::LATCHING);
-  if (standing.patcher().empty() || knows_of_turn || !host.report->stays_closed()) return;
+  if (standing.has_untried_level()) model.edit(host).untried_level = standing.untried_level();
+  if (standing.patcher().empty() || !host.report->stays_closed()) return;
   model.locked_hosts.insert(host.name());
   model.judge_again(host);
   model.outbox.forgotten_runs.emplace_back(HostId(host.name()), standing.patcher());
@@ -109,8 +103,7 @@ void recall_forgotten(Model& model, const Host& host) {
   recall_closing(model, host, host.report->closed_at());
   hear_missed_words(model, host);
   recall_failure(model, host);
-  recall_untried_patch(model, host);
-  recall_run(model, host);
+  recall_turn(model, host);
   doubt_unled_boot(model, host);
 }
 

@@ -82,8 +82,8 @@ TEST_P(Forgotten, ADeathInAnotherCellIsLeftToThatCell) {
 TEST_P(Forgotten, AnUntriedPatchIsSoakedBeforeAnotherHostGetsIt) {
   rig.create("db", "r0h1", 16);
   host.self.set_patch_level("new");
-  host.past.mutable_standing()->set_roll("lost");
-  host.past.mutable_standing()->set_is_untried(true);
+  host.past.mutable_standing()->set_turned_at(1);
+  host.past.mutable_standing()->set_untried_level("new");
   go_back_to(Store(rig.store));
   rig.submit("kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 1 soak_s: 60");
   rig.run(55s);
@@ -99,7 +99,7 @@ TEST_P(Forgotten, ARunOfThePatchCommandHoldsUpAnUncordon) {
   rig.submit("kind: rolling hosts: 'r0h0'");
   ASSERT_TRUE(rig.run_until([&] { return rig.host("r0h0").state() == api::patching; }));
   rig.run(1s);
-  host.past.mutable_standing()->set_roll("job");
+  host.past.mutable_standing()->set_turned_at(1);
   host.past.mutable_standing()->set_patcher("c0");
   go_back_to(earlier);
   rig.command("uncordon_host: 'r0h0'");

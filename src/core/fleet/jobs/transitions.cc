@@ -103,6 +103,9 @@ void transition(Model& model, const Host& host, Turn turn) {
   if (row.evidence == kBegun) attempt.before = baseline_of(host);
   if (row.evidence == kBegun && row.to != kWatched) intent.uncleared_by.clear();
   if (turn == Turn::kSaidSafe || row.to == kProven) intent.untried_level.reset();
+  if (row.to == kLatching || row.to == kPatching || row.to == kSoaking) {
+    intent.turned_at = std::max(model.unix_time(), intent.turned_at + 1e-3);
+  }
   if (row.evidence != kKept) host.watch = {};
   if (row.evidence != kKept || row.to <= kPatching) attempt.findings = {};
   if (row.to == kFailed) {

@@ -160,6 +160,8 @@ struct HostIntent {
 
   // These outlast an attempt.
   std::string uncleared_by;  // an earlier roll of no level that patched it; it counts if held
+  // When it last began a patch or a soak. It only rises, so a record with less has gone back.
+  double turned_at = 0;
   std::optional<std::string> untried_level;  // see has_untried_patch() in jobs/guard.h
   std::optional<uint64_t> doomed_boot;       // see judge_run_as_release_3() in jobs/patching.cc
 };

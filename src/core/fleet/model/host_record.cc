@@ -205,6 +205,7 @@ HostIntent read_intent(const Record& record) {
                     .closed_at = record.closed_at(),
                     .awaits_date = record.awaits_date(),
                     .uncleared_by = record.uncleared_by()};
+  intent.turned_at = record.turned_at();
   if (record.has_untried_level()) intent.untried_level = record.untried_level();
   if (record.has_reopening()) intent.reopening = record.reopening();
   if (record.has_doomed_boot()) intent.doomed_boot = record.doomed_boot();
@@ -218,6 +219,7 @@ void write_intent(const HostIntent& intent, Record& record) {
   record.set_closed_at(intent.closed_at);
   record.set_awaits_date(intent.awaits_date);
   record.set_uncleared_by(intent.uncleared_by);
+  record.set_turned_at(intent.turned_at);
   record.clear_untried_level();
   if (intent.untried_level) record.set_untried_level(*intent.untried_level);
   record.clear_reopening();
