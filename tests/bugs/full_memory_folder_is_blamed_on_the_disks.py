@@ -35,7 +35,9 @@ def check():
                     "s0", "kv/put", {"key": text(b"big%d" % number), "value": text(b"x" * 2**19)}
                 )
         print(said := states(store), file=sys.stderr)
-        return ("disks are gone" in said or said.count("enlarge that tmpfs") > 1) and said
+        # The other two go on if only one has taken the write that did not fit.
+        is_told = said.count("enlarge that tmpfs") > ("no majority" in said)
+        return ("disks are gone" in said or is_told) and said
 
     said = within(40, verdict) or ""
     for name in store.addresses:

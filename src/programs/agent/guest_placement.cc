@@ -45,7 +45,9 @@ Result<> Guest::mark_if_new() const {
 
 bool Guest::is_unstarted_vm() const {
   const wire::GuestCondition now = condition();
-  return !inbound() && (now.awaits_domain() || now.unmovable() == wire::kOutsideFerry);
+  const bool has_answered = stage() == Stage::kFound || stage() >= Stage::kAttached;
+  return spec().has_machine() && !inbound() &&
+         (!has_answered || now.awaits_domain() || now.unmovable() == wire::kOutsideFerry);
 }
 
 }  // namespace ferry::agent

@@ -38,10 +38,11 @@ std::string MemoryFolder::root() {
   return named != nullptr ? named : "/dev/shm";
 }
 
-uint64_t MemoryFolder::room() {
+MemoryFolder::Space MemoryFolder::space() {
+  constexpr uint64_t kNoLimit = std::numeric_limits<int64_t>::max();
   struct statfs about{};
-  const bool has_limit = ::statfs(root().c_str(), &about) == 0 && about.f_blocks > 0;
-  return has_limit ? about.f_bavail * about.f_bsize : std::numeric_limits<int64_t>::max();
+  if (::statfs(root().c_str(), &about) != 0 || about.f_blocks == 0) return {kNoLimit, kNoLimit};
+  return {about.f_blocks * about.f_bsize, about.f_bavail * about.f_bsize};
 }
 
 Result<MemoryFolder> MemoryFolder::make() {

@@ -15,7 +15,11 @@ class MemoryFolder {
   // It first removes any that a killed process of this user has left there.
   static Result<MemoryFolder> make();
   static std::string root();
-  static uint64_t room();  // the bytes that are free there
+  struct Space {
+    uint64_t size;
+    uint64_t free;
+  };
+  static Space space();  // of that tmpfs, in bytes
 
   MemoryFolder(MemoryFolder&& other) noexcept = default;
   ~MemoryFolder();

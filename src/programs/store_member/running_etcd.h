@@ -29,8 +29,6 @@ class RunningEtcd {
   ~RunningEtcd();
 
   bool running() { return process_->running(); }
-  // Whether its exit was most likely for want of room there.
-  bool has_filled_its_folder() const { return MemoryFolder::room() < kMiB; }
   // Fails once a copy of the database has been found damaged. No such copy is saved.
   Result<> check_database() const;
   // Whether etcd has replaced its database since the last call, as it does when it is sent another
