@@ -42,6 +42,11 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - `ferry plan` and a dry run disagreed for about 3 s after a silent host had returned.
 
 ## Settled
+- A restored roll does not fail a host for a planned reboot if it first hears that host after the resume: `restored_roll_blames_a_planned_reboot late` passed with no change to the code.
+- A backup's labels don't outlast an election, since a guest's host now keeps their date. `Forgotten.LabelsOfALaterDateWin` has that state, in its form with old disks.
+- By reading, a silent libvirtd does not hide from a restored roll that a host has been called safe, since the observer puts the withheld word back.
+- Opposite orders in two cells, and the half-written decision of a merged cell, were both real: [the index of bugs](bugs/README.md) has them.
+- A perfect clone can be called safe. We did not try to withhold that word after every crash that costs guests, since each such crash would then hold up a roll until an operator came.
 - [The deletion that missed a guest in its old cell](bugs/cells-deletion-misses-the-old-cell.md) has no mirror image. `deletion_misses_a_guest_in_its_old_cell mirror` gives the guest's new host to another cell, and passes with no change to the code.
 - `ferry status` exits with 0 beside silent hosts, as documented: 5 is for a cell without a leader, or no store. With every disk of the store emptied and one cell's agents frozen, it counted them as unreachable, and named their rack but for [one second](bugs/status-election-clears-a-silence.md).
 - A retired member's folder does make `ferry keys rotate switch` refuse, and nothing is lost. On a running fleet the step passed once the folder was deleted, which the refusal and security.md now advise.
@@ -50,8 +55,6 @@ These were read in the code, or seen in passing. None has been followed up, and 
 ## From the checks after 0.4
 *2027-01-09*. None of these has a case in the suite.
 - Shown three times, by a script that takes 16 minutes: cells forget a job one by one, so a concern can name a job that gets 404.
-- `Losses.AHostThatFailsForOneStaysClosedThoughTheRollToleratesIt` fails with 7 of 8 other seeds of the rig, and `SlowSources.OneWhoseTestIsTooShortIsBlamedIfThePatchHasBeenQuickOnManyHosts` with 2 of 8. The cause is unknown.
-  It holds up a fix of `restore_forgets_an_untried_canary` and `restore_after_a_power_cut_fails_sound_hosts`, which has a host's `Standing` say whether its level was proven. With that fix both cases passed 10 of 10, and those two tests failed.
 - `card_slows_after_a_fast_move` failed once under load. `ccd7bcb` may have cured it.
 - The API takes `"destination": ""`, `"destination_selector": ""` and `?selector=` for no restriction.
 - An agent that goes back to 0.4.0 and forward again may keep stale residents, and report false deaths.

@@ -386,7 +386,7 @@ Each verdict is by a model that had not made the change.
 
 ## The first fixes after 0.4
 Independent checks, by models, read the changes up to `8eab621`. They found these **weaker or narrower**, and each is still to be made good:
-- `rebooted_host_forgets_its_cordon uncordon` accepts a closed host, since a host that was down during a restore is now cordoned. It no longer checks P127 for such a host.
+- `rebooted_host_forgets_its_cordon uncordon` accepts a closed host, since a host that was down during a restore is now cordoned. It no longer checks P127 for such a host. Its form `uncordon old_disks` now does.
 - Two tests of `SilentRacks` need two canaries, and P166 gained an exception. That is a trade for P70: no second canary is taken while the first one's rack is silent.
 - The simulator's patch command always says that no reboot is pending, so no seed reaches a silent run or its repeat.
 - `late_level_file_fails_a_sound_host` lost its silent command, which was its trigger.
