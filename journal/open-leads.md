@@ -43,7 +43,6 @@ These were read in the code, or seen in passing. None has been followed up, and 
 
 ## Settled
 - A restored roll does not fail a host for a planned reboot if it first hears that host after the resume: `restored_roll_blames_a_planned_reboot late` passed with no change to the code.
-- A backup's labels don't outlast an election, since a guest's host now keeps their date. `Forgotten.LabelsOfALaterDateWin` has that state, in its form with old disks.
 - By reading, a silent libvirtd does not hide from a restored roll that a host has been called safe, since the observer puts the withheld word back.
 - Opposite orders in two cells, and the half-written decision of a merged cell, were both real: [the index of bugs](bugs/README.md) has them.
 - A perfect clone can be called safe. We did not try to withhold that word after every crash that costs guests, since each such crash would then hold up a roll until an operator came.
