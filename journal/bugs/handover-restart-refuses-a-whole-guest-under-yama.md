@@ -6,7 +6,7 @@
 
 **Cause.** An agent without a guest's userfaultfd refused any guest that had not started, and served no other.
 
-**Fix.** Such an agent now takes charge of the guest, and pulls its pages into the image. Its first command to the process is Attach, whose answer brings the descriptor. It refuses only a guest that has neither started nor arrived whole.
+**Fix.** Such an agent now takes charge of a guest that has arrived whole. Its first command to the process is Attach, whose answer brings the descriptor. It refuses only a guest that has neither started nor arrived whole.
 
 **Tests.** `restart_refuses_a_whole_guest_under_yama` in tests/bugs, in two forms, and `SupervisorTest.SendsOnlyAttachUntilAGuestThatWasAdoptedInSilenceAnswers`.
 

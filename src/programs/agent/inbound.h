@@ -20,8 +20,8 @@ class Inbound final : public Migration, private migration::StateStore {
   void set_bandwidth(uint32_t mbit) override;
   void on_route(const wire::Orders::Route& route) override;
   // Called once the guest's process has answered Attach. It is sent no command before that.
-  // There may be no `faults` for an adopted guest that has hung or died. Pages then reach its
-  // image, but none is mapped until serve() is called, which happens at most once.
+  // There may be no `faults` for an adopted guest that has hung or died, unless it has started.
+  // serve() then gets them if it answers.
   void on_attached(std::shared_ptr<GuestLink> link, std::optional<memory::Userfault> faults);
   void serve(memory::Userfault faults);
   // Stops reading the guest's page faults.
