@@ -24,7 +24,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (528)
+## Fixed (535)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -246,6 +246,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-busy-hosts-are-aborted](jobs-busy-hosts-are-aborted.md) | the moves to a busy host were aborted, and begun again, without end |
 | [jobs-canary-in-each-cell](jobs-canary-in-each-cell.md) | a roll patched a host in every cell while its first canary soaked |
 | [jobs-canary-proven-late](jobs-canary-proven-late.md) | a canary that soaked empty was proven by a guest of its last seconds |
+| [jobs-cancel-after-an-election-leaves-a-host-closed](jobs-cancel-after-an-election-leaves-a-host-closed.md) | a cancelled roll left a host closed that had never been empty |
 | [jobs-cancel-opens-a-host-that-said-safe](jobs-cancel-opens-a-host-that-said-safe.md) | a cancel opened a host that had said safe while it was cut off |
 | [jobs-changed-level-skips-a-host](jobs-changed-level-skips-a-host.md) | a roll with no level never ran its patch command on a host |
 | [jobs-complete-with-a-dead-guest](jobs-complete-with-a-dead-guest.md) | an evacuation exited with 0 although a guest that it had moved was dead |
@@ -267,6 +268,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-handover-after-the-window](jobs-handover-after-the-window.md) | a guest was handed over, and a patch ran, after the job's window had closed |
 | [jobs-hold-from-another-cell](jobs-hold-from-another-cell.md) | a roll flashed a patch that had halted a roll in another cell |
 | [jobs-host-patched-keeps-its-level](jobs-host-patched-keeps-its-level.md) | a host that was marked as patched kept its old level |
+| [jobs-last-look-lets-other-cells-end](jobs-last-look-lets-other-cells-end.md) | a job's other cells ended while one waited for word of a guest |
 | [jobs-late-part](jobs-late-part.md) | a job that was cancelled or paused in one cell then started in another |
 | [jobs-leader-without-the-command](jobs-leader-without-the-command.md) | a leader that lacked the patch command opened a host in mid-patch |
 | [jobs-lifted-failure](jobs-lifted-failure.md) | a failure that an operator had lifted closed its host again |
@@ -449,9 +451,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [restore-deletion-misses-a-presumed-loss](restore-deletion-misses-a-presumed-loss.md) | after a second restore, a deletion was called done while its guest ran |
 | [returned-guest-gets-a-new-key](returned-guest-gets-a-new-key.md) | a guest that had come back from a false loss was shown in a false conflict |
 | [returned-guests-move-stays-lost](returned-guests-move-stays-lost.md) | a guest came back after it was deleted as lost, and its move stayed `lost` |
+| [rolls-any-halt-keeps-a-hold](rolls-any-halt-keeps-a-hold.md) | a short silence closed every patched host of a roll whose window had closed |
+| [rolls-bad-patch-is-cleared-without-proof](rolls-bad-patch-is-cleared-without-proof.md) | a bad or untried patch was trusted again with no new evidence |
 | [rolls-canary-is-discarded-as-its-guest-arrives](rolls-canary-is-discarded-as-its-guest-arrives.md) | a late report cost a canary its soak |
 | [rolls-canary-is-proven-by-a-suspended-vm](rolls-canary-is-proven-by-a-suspended-vm.md) | a VM that executed nothing proved a canary |
 | [rolls-canary-passes-despite-a-restart](rolls-canary-passes-despite-a-restart.md) | a canary passed although its guest had restarted on it |
+| [rolls-changed-ceiling-is-exceeded](rolls-changed-ceiling-is-exceeded.md) | a patch began above a ceiling that had been lowered |
 | [rolls-dry-run-fits-a-job-that-cannot-finish](rolls-dry-run-fits-a-job-that-cannot-finish.md) | a dry run fitted a job that then moved nothing |
 | [rolls-election-fails-a-host-of-a-silent-rack](rolls-election-fails-a-host-of-a-silent-rack.md) | a new leader failed a host that was away with its whole rack |
 | [rolls-election-forgets-a-hosts-speed](rolls-election-forgets-a-hosts-speed.md) | a slow canary passed after an election |
@@ -461,6 +466,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-firmware-that-silences-a-rack-reaches-two](rolls-firmware-that-silences-a-rack-reaches-two.md) | firmware that cut off its rack was given to a second rack |
 | [rolls-first-patch-outlasts-the-window](rolls-first-patch-outlasts-the-window.md) | a roll began its first patch just before its window closed |
 | [rolls-flapping-rack-is-not-set-aside](rolls-flapping-rack-is-not-set-aside.md) | a roll began hosts in a rack that was known to flap |
+| [rolls-halt-for-what-the-patch-did-not-do](rolls-halt-for-what-the-patch-did-not-do.md) | a planned reboot, or the last patch's harm, halted a sound roll |
+| [rolls-harm-holds-only-some-rolls](rolls-harm-holds-only-some-rolls.md) | a roll flashed on although its patch had done harm elsewhere |
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
 | [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |
 | [rolls-job-gives-up-on-room-that-is-briefly-away](rolls-job-gives-up-on-room-that-is-briefly-away.md) | a job said "fits nowhere" of a cell that was not steady |

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "core/fleet/jobs/doubts.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/notices.h"
@@ -39,22 +40,23 @@ bool has_canary_to_soak(const api::Job& part) {
 
 void hold(Model& model, const Job& job, const std::string& doubt) {
   if (doubt != job.record->view().held()) model.edit(job).mutable_view()->set_held(doubt);
-  std::string why = doubt;
+  std::string others;
   for (const auto& [cell, part] : job.watch.other_parts) {
-    if (why.empty() && !part.held().empty()) why = "in cell " + cell + ", " + part.held();
+    if (others.empty() && !part.held().empty()) others = "in cell " + cell + ", " + part.held();
   }
-  if (why.empty()) why = job.watch.other_rolls_doubt;
+  if (others.empty()) others = doubt_of_other_rolls(model, job);
+  if (others.empty()) others = job.watch.other_rolls_doubt;
+  const std::string& last_heard = job.record->view().held_by_others();
+  if (others.empty() && !job.watch.news_at && needs_news(model, job)) others = last_heard;
+  if (others != last_heard) model.edit(job).mutable_view()->set_held_by_others(others);
+  const std::string& why = doubt.empty() ? others : doubt;
   if (std::exchange(job.watch.is_held, !why.empty()) != job.watch.is_held) {
     const std::string news = why.empty() ? "is no longer held" : "is held, as " + why;
     model.announce("job", why.empty() ? "released" : "held", fmt::format("{} {}", job.id, news))
         .set_job(std::string(job.id));
     for (const Migration* move : model.totals->in_flight) model.recheck_orders(*move->source);
   }
-  // Only news tells of another cell's roll of this patch, and a new leader has none.
-  const bool may_be_in_doubt =
-      model.settings.has_other_cells && !job.request().patch_level().empty() && !job.watch.news_at;
-  const bool lacks_news =
-      job.is(api::JobRequest::rolling) && (may_be_in_doubt || !has_news(model, job));
+  const bool lacks_news = job.is(api::JobRequest::rolling) && !has_news(model, job);
   job.watch.hold = why.empty() && lacks_news ? "another cell has not been heard" : why;
   if (!why.empty() && !job.request().patch_level().empty()) {
     model.suspect_levels.insert(job.request().patch_level());
@@ -150,6 +152,8 @@ void mark_untried_patches(Model& model, const Job& job) {
     const bool is_in_other_roll =
         host.status->job != &job && host.status->job && host.may_have_patch();
     if (is_in_other_roll || (!is_marked && !has_it_from_job)) continue;
+    // Two rolls with no level may have different patches.
+    if (level.empty() && !(host.status->job == &job && host.may_have_patch())) continue;
     const auto* kind = find(job.watch.allowances, hardware_of(host));
     if (kind == nullptr || kind->as_canaries == is_marked) continue;
     model.edit(host).untried_level = is_marked ? std::nullopt : std::optional(level);
@@ -319,20 +323,9 @@ bool is_last_resort(const Model& model, const Host& host) {
   return ended && !ended->record->view().held().empty();
 }
 
-// A roll that ended while it was held never cleared its patch. Only a later roll of it can.
 void recall_patches(Model& model) {
-  std::map<std::string_view, const api::Job*> latest;
-  for (const auto& [id, job] : model.jobs()) {
-    if (job.request().patch_level().empty()) continue;
-    const api::Job*& known = latest[job.request().patch_level()];
-    if (!known || known->created_at() < job.record->view().created_at())
-      known = &job.record->view();
-  }
   model.suspect_levels.clear();
-  model.uncleared_levels.clear();
-  for (const auto& [level, roll] : latest) {
-    if (!roll->held().empty()) model.uncleared_levels.emplace(level);
-  }
+  model.uncleared_levels = uncleared_levels(model);
 }
 
 bool has_halted_for_harm(const Job& job) {

@@ -33,6 +33,15 @@ bool awaits_last_look(Model& model, const Job& job) {
          model.awake() - *job.worked_until < model.settings.presume_lost_after;
 }
 
+bool has_guest_out_of_sight(const Model& model, const Job& job) {
+  return std::ranges::any_of(job.status->moved, [&](const Vm* vm) {
+    const Duration silence = model.silence(vm->host());
+    return vm->status->is_alive() && vm->status->state != api::Vm::presumed_lost &&
+           (!vm->host().status->reachable || silence >= model.settings.quiet_limit) &&
+           silence < model.settings.presume_lost_after;
+  });
+}
+
 std::string describe_unseen_guests(const Job& job) {
   std::vector<std::string> names;
   for (const Vm* vm : unseen_guests(job)) {

@@ -11,5 +11,7 @@ namespace ferry::fleet {
 bool awaits_last_look(Model& model, const Job& job);
 // Names the guests that it still has no word of; empty if there are none.
 std::string describe_unseen_guests(const Job& job);
+// Whether a last look would have to wait just now.
+bool has_guest_out_of_sight(const Model& model, const Job& job);
 
 }  // namespace ferry::fleet

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/fleet/jobs/doubts.h"
 #include "core/fleet/jobs/fence.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/jobs.h"
@@ -101,6 +102,7 @@ Reply steer(Model& model, const Job& job, api::Job::State state) {
   }
   records::Job& record = model.edit(job);
   record.mutable_view()->clear_halted();
+  if (state == api::Job::running) record.clear_harm();
   if (state == api::Job::running && record.store() != model.leadership.store) {
     record.set_store(model.leadership.store);
     for (const Host* host : job.status->hosts) {  // their deadlines begin again
@@ -245,7 +247,9 @@ Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews
       model.edit(job).clear_owes_its_end();
       model.edit(job).mutable_view()->set_whole_has_ended(true);
       if (!news.has_whole()) return {};
-      *model.edit(job).mutable_view()->mutable_whole() = news.whole();
+      api::Job& view = *model.edit(job).mutable_view();
+      *view.mutable_whole() = news.whole();
+      if (view.held().empty()) view.set_held(news.whole().held());  // it ended before it heard
       announce_end(model, job, news.whole());
     }
     return {};
@@ -253,7 +257,9 @@ Reply hear_other_cells(Model& model, const Job& job, const api::Command::JobNews
   if (job.has_other_parts() && !job.record->owes_its_end()) model.edit(job).set_owes_its_end(true);
   job.watch.other_parts = {news.parts().begin(), news.parts().end()};
   job.watch.other_parts.erase(model.leadership.cell.value);
-  job.watch.other_rolls_doubt = news.other_rolls_doubt();
+  const std::string trouble = heed_troubles(model, job, news);
+  job.watch.other_rolls_doubt =
+      news.other_rolls_doubt().empty() ? trouble : news.other_rolls_doubt();
   job.watch.news_at = model.now();
   // This part may have missed a command. A cancellation is for good.
   const auto others = job.watch.other_parts | std::views::values;

@@ -87,8 +87,13 @@ void pass_idle_turn(Model& model, const Job& job) {
 
 }  // namespace
 
+bool needs_news(const Model& model, const Job& job) {
+  return job.has_other_parts() ||
+         (model.settings.has_other_cells && !job.request().patch_level().empty());
+}
+
 bool has_news(const Model& model, const Job& job) {
-  return !job.has_other_parts() ||
+  return !needs_news(model, job) ||
          (job.watch.news_at && model.now() - *job.watch.news_at < kNewsLasts);
 }
 

@@ -8,6 +8,8 @@
 namespace ferry::fleet {
 
 // Whether this leader has lately heard how the job's other parts stand.
+// Only news tells of its other parts, and of what its patch has done in other cells.
+bool needs_news(const Model& model, const Job& job);
 bool has_news(const Model& model, const Job& job);
 bool has_had_its_turn(const api::Job& part);
 

@@ -204,7 +204,10 @@ bool shows_level(const api::JobRequest& request, const Host& host) {
 bool is_untouched(const Job& roll, const Host& host) {
   if (shows_level(roll.request(), host)) return false;
   const Hold& failure = host.holds()[Hold::kFailure];
-  const bool failed_a_patch = failure.is_set && failure.blame == Blame::kPatch;
+  const bool failed_with_another =
+      !roll.request().patch_level().empty() && failure.stamp < roll.record->view().created_at();
+  const bool failed_a_patch =
+      failure.is_set && failure.blame == Blame::kPatch && !failed_with_another;
   return host.status->job != &roll || (!host.may_have_patch() && !failed_a_patch);
 }
 

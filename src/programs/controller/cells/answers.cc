@@ -152,6 +152,8 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
       break;
     case Question::kJobs:
       add(answer.mutable_jobs(), cell.jobs(to_query(question.jobs())));
+      if (question.jobs().or_not_over())
+        add(answer.mutable_troubles(), cell.troubles_with_patches());
       stands_alone = true;
       break;
     case Question::kHost:

@@ -1,15 +1,15 @@
 #include "programs/controller/cells/job_news.h"
 
-#include <fmt/format.h>
-
 #include <set>
 
+#include "core/fleet/jobs/doubts.h"
 #include "programs/controller/jobs/job_parts.h"
 
 namespace ferry::controller {
 namespace {
 
 constexpr Duration kInterval = 500ms;
+constexpr Duration kAnswerLasts = 2s;
 
 }  // namespace
 
@@ -33,7 +33,9 @@ void JobNews::look_for_jobs() {
     leaders_.ask(id.value, question, [=, this, cell = id.value](const Answer& answer) {
       if (is_unavailable(answer)) return;
       const bool is_own = std::ranges::count(own_cells, cell) > 0;
+      answered_at_[cell] = now();
       held_rolls_[cell].clear();
+      take_troubles(cell, answer);
       for (const api::Job& part : answer.jobs()) {
         if (!has_ended(part) && !part.held().empty()) held_rolls_[cell].push_back(part);
         const bool needs_news = part.cells_size() > 1 || !part.request().patch_level().empty();
@@ -45,24 +47,45 @@ void JobNews::look_for_jobs() {
   }
 }
 
-// A cell that has not answered since this controller started may have a roll that is held.
+void JobNews::take_troubles(const std::string& cell, const Answer& answer) {
+  // A loss says nothing of a level that its host got later.
+  std::map<std::string, std::string> levels;
+  for (const api::PatchTrouble& old : std::exchange(troubles_[cell], {})) {
+    if (old.is_loss()) levels[old.guest()] = old.level();
+  }
+  for (api::PatchTrouble trouble : answer.troubles()) {
+    if (trouble.is_loss() && levels.contains(trouble.guest()))
+      trouble.set_level(levels[trouble.guest()]);
+    // Such a roll judges its level more closely, and says so by being held.
+    const auto has_level = [&](const api::Job& roll) {
+      return !has_ended(roll) && roll.request().patch_level() == trouble.level();
+    };
+    if (trouble.is_loss() || std::ranges::none_of(answer.jobs(), has_level)) {
+      troubles_[cell].push_back(std::move(trouble));
+    }
+  }
+}
+
+// A cell that has not answered lately may have a roll that is held.
 bool JobNews::knows_other_rolls(const api::Job& job) const {
   if (has_ended(job) || job.request().patch_level().empty()) return true;
   const auto leadership = election_.leadership();
   return std::ranges::all_of(leadership->cells, [&](const auto& entry) {
     const std::string& cell = entry.first.value;
-    return held_rolls_.contains(cell) || std::ranges::count(job.cells(), cell) > 0;
+    const auto last = answered_at_.find(cell);
+    return (last != answered_at_.end() && now() - last->second < kAnswerLasts) ||
+           std::ranges::count(job.cells(), cell) > 0;
   });
 }
 
-// A roll judges the hosts of its own cells itself, whichever roll patched them.
 std::string JobNews::other_rolls_doubt(const api::Job& job) const {
   const std::string& level = job.request().patch_level();
   for (const auto& [cell, rolls] : held_rolls_) {
-    if (level.empty() || std::ranges::count(job.cells(), cell) > 0) continue;
+    // A roll of one cell sees that cell's other rolls itself, and sooner.
+    if (level.empty() || (job.cells_size() == 1 && job.cells(0) == cell)) continue;
     for (const api::Job& roll : rolls) {
-      if (roll.request().patch_level() != level) continue;
-      return fmt::format("in {}, which has the same patch, {}", roll.id(), roll.held());
+      if (roll.id() != job.id() && roll.request().patch_level() == level)
+        return fleet::as_doubt_of(roll);
     }
   }
   return "";
@@ -83,6 +106,13 @@ void JobNews::pass_on(const api::Job& job, const std::vector<std::string>& own_c
     api::Command::JobNews& command = *news.mutable_command()->mutable_job_news();
     command.set_job(id);
     command.set_other_rolls_doubt(doubt);
+    for (const auto& [cell, troubles] : troubles_) {
+      if (job.request().patch_level().empty() || std::ranges::count(job.cells(), cell) > 0)
+        continue;
+      for (const api::PatchTrouble& trouble : troubles) {
+        if (trouble.level() == job.request().patch_level()) *command.add_troubles() = trouble;
+      }
+    }
     for (const Answer& answer : answers) {
       if (!answer.jobs().empty()) (*command.mutable_parts())[answer.cell()] = answer.jobs(0);
     }

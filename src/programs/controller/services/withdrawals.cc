@@ -69,8 +69,9 @@ void Withdrawals::exchange(const Leadership& leadership, const std::string& own_
 }
 
 void Withdrawals::forget_the_dead() {
-  const std::set<std::string>& alive = alive_;
-  std::erase_if(others_, [&](const auto& one) { return !alive.contains(one.first); });
+  for (auto other = others_.begin(); other != others_.end();) {
+    other = alive_.contains(other->first) ? std::next(other) : others_.erase(other);
+  }
   apply();
 }
 
