@@ -675,3 +675,26 @@ Both checks came before the last changes of 0.4.
 
 In 69314, vm61's host lost power, and the guest was shown as `lost`. Ten seconds later every disk of the store was lost, and a backup was restored. The guest was then `unknown` in one answer, and `presumed_lost` a second later, because "only a restored backup names it".
 That reason shows that the backup had it as alive. The rule lets `presumed_lost` pass there, but not the `unknown` that every guest has until its host is heard. No leader could have said `lost`, since no record of the loss was left. The rule was not changed, and the run was not repeated.
+
+## After the first fixes of 0.4
+*2027-01-09* `tests/promises/whole_check.sh 31` ran on `356897d` with a draft of the changes to a job's steering, at a load average of about 120.
+
+| seed | mode and scenes | requests | handovers | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 143223 | `hybrid defaults,real_vms,long_hang` | 6,667 | 117 | 73 | held |
+| 143224 | `postcopy real_vms,late_request` | 7,205 | 111 | 74 | held |
+| 143225 | `hybrid defaults,grey,policies,detour` | 5,352 | 51 | 61 | held |
+| 143226 | `postcopy defaults,grey,policies,crowd` | 6,906 | 124 | 78 | held |
+| 143227 | `hybrid defaults,mixed,real_vms` | 6,588 | 79 | 87 | held |
+| 143228 | `postcopy defaults,mixed,lost_store` | 5,916 | 106 | 74 | held |
+| 143229 | `hybrid defaults,grey,mixed` | 7,127 | 76 | 76 | **P27 objected** |
+| 143230 | `hybrid defaults,policies,dead_pair,dead_source --without declare_dead` | 6,640 | 64 | 55 | held |
+| 143231 | `postcopy defaults,old_store,wrong_cell,lost_store` | 4,423 | 56 | 54 | held |
+| 143234 | `hybrid defaults,lost_store,late_request,dead_source` | 6,973 | 73 | 77 | held |
+| 143235 | `postcopy lone_image,dead_source --without declare_dead` | 6,725 | 129 | 73 | held |
+| 143236 | `hybrid many_jobs,long_hang` | 6,376 | 70 | 72 | held |
+| 143237 | `postcopy defaults,lost_store,detour --without declare_dead` | 5,633 | 78 | 57 | held |
+| 143238 | `hybrid defaults,policies --without bad_firmware,failed_patch,declare_dead` | 7,256 | 112 | 70 | held |
+| 143239 | `hybrid defaults,grey,real_vms,lost_store` | 6,789 | 68 | 75 | held |
+
+In 143229 a guest was `presumed_lost` for 2 s after its deletion. The record shows that the cell's leader then ran 0.3, so this is [a bug that 0.4 fixed](bugs/status-deleted-guest-is-presumed-lost.md). The rule was not changed, and the run was not repeated.

@@ -24,7 +24,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (535)
+## Fixed (536)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -298,6 +298,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-retry-ceiling](jobs-retry-ceiling.md) | a host that was retried after its cell's turn exceeded the job's ceilings |
 | [jobs-retry-taken-for-patched](jobs-retry-taken-for-patched.md) | a host that had only crashed was taken to be back from its patch |
 | [jobs-retry-while-away](jobs-retry-while-away.md) | a host that was retried while it was away was patched beyond the ceiling |
+| [jobs-reused-key-inherits-a-report](jobs-reused-key-inherits-a-report.md) | a new job's report added the moves of a forgotten one |
 | [jobs-roll-and-move-never-end](jobs-roll-and-move-never-end.md) | a roll and a move of the same guest could both run for ever |
 | [jobs-roll-by-hand-skips-a-host](jobs-roll-by-hand-skips-a-host.md) | a roll with no command and no level passed over a host |
 | [jobs-roll-counts-on-a-cordoned-host](jobs-roll-counts-on-a-cordoned-host.md) | a roll is accepted on the strength of a cordoned host's room, and then fails for lack of it |

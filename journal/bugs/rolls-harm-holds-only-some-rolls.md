@@ -6,7 +6,7 @@
 
 **Cause.** Each source of doubt had its own rule, with its own gaps.
 
-**Fix.** jobs/doubts.cc has them all. A roll is held by every other roll of its level, in any cell. Each cell tells of its lost guests and unwell hosts by level, even if it has no roll. A halt for harm is stored as such. A cell's answer lasts 2 s.
+**Fix.** jobs/doubts.cc has them all. A roll is held by every other roll of its level, in any cell. Each cell tells of its lost guests and unwell hosts by level, even if it has no roll. A halt for harm is stored as such. A cell's answer lasts 3 s. A first draft let a new roll start on answers from before it was submitted, and failed 2 runs of 9.
 
 **Tests.** `bricked_host_holds_no_roll_of_its_own_cell`, `loss_on_a_pilot_leaves_the_patch_trusted`, `loss_on_another_cells_pilot_halts_nothing`, `cut_hides_another_cells_halt`, `another_patchs_failure_holds_a_roll` and `hold_by_another_cells_roll_is_not_shown`.
 

@@ -118,7 +118,8 @@ def test_an_empty_host_that_can_take_no_guest_proves_no_patch(why):
     fleet = Fleet("kills_guests", hosts_per_rack=4, guests=0)
     for host in fleet.hosts.values():
         if host is not fleet.c:
-            fleet.create(host.name, host, host_selector="disk=hdd" * (why == "unsuitable"))
+            only = {"host_selector": "disk=hdd"} if why == "unsuitable" else {}
+            fleet.create(host.name, host, **only)
     if why == "cordoned":
         fleet.must(f"host cordon {fleet.c.name}")
     fleet.submit(ROLL | {"soak_s": 600})

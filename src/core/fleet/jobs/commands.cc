@@ -167,6 +167,7 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
   for (const auto& [id, host] : model.hosts()) {
     if (host.attempt().job == command.id()) model.edit(host).attempt.job.clear();
   }
+  Reconciler(model).forget_traces_of_job(command.id());
   const Job& stored = model.add_job(record);
   for (const auto& [id, host] : model.hosts()) {
     if (covers(request, host)) join(model, stored, host);

@@ -68,5 +68,17 @@ TEST_F(Steering, TwoChangesCannotShareANumber) {
   EXPECT_EQ(rig.job().request().max_per_host(), 1U);
 }
 
+TEST(Keys, OneThatIsUsedAgainAfterItsJobWasForgottenStartsAFreshReport) {
+  Rig rig(1, 2, 2048, {.ended_jobs_kept = 0, .time_to_read_job = 10s});
+  rig.create("db", "r0h0", 256);
+  for (int use = 0; use < 2; ++use) {
+    rig.submit("kind: migrate vm: 'db'");
+    ASSERT_EQ(rig.finish().state(), api::Job::completed);
+    EXPECT_EQ(rig.cell->vms({.job = "job"}).at(0).in_job().moves(), 1U);
+    EXPECT_EQ(rig.cell->migrations({.job = "job"}).size(), 1U);
+    rig.run(60s);
+  }
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing

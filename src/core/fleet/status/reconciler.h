@@ -20,6 +20,8 @@ class Reconciler {
   // May erase guests and migrations.
   void run();
   void forget_old_records();
+  // A key may be used again once its job is forgotten, and then gives the same id.
+  void forget_traces_of_job(const std::string& id);
 
   // The records to write, ordered so that the store is consistent after any prefix of them.
   std::vector<Write> take_writes();
@@ -27,6 +29,7 @@ class Reconciler {
   void note_written();
 
  private:
+  void unlist(const Migration& migration);
   void update(const Job& job);
   void update(const Vm& vm);
   void erase(const Vm& vm);

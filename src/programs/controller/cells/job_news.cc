@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/clock.h"
 #include "core/fleet/jobs/doubts.h"
 #include "programs/controller/jobs/job_parts.h"
 
@@ -9,7 +10,7 @@ namespace ferry::controller {
 namespace {
 
 constexpr Duration kInterval = 500ms;
-constexpr Duration kAnswerLasts = 2s;
+constexpr Duration kAnswerLasts = 3s;
 
 }  // namespace
 
@@ -29,17 +30,22 @@ void JobNews::look_for_jobs() {
   question.mutable_jobs()->set_active(true);
   question.mutable_jobs()->set_or_not_over(true);
   const auto seen = std::make_shared<std::set<std::string>>();
+  const Time asked_at = now();
   for (const auto& [id, leader] : leadership->cells) {
     leaders_.ask(id.value, question, [=, this, cell = id.value](const Answer& answer) {
       if (is_unavailable(answer)) return;
       const bool is_own = std::ranges::count(own_cells, cell) > 0;
-      answered_at_[cell] = now();
+      answered_as_of_[cell] = asked_at;
+      const std::map<std::string, Time> known = std::exchange(jobs_seen_at_[cell], {});
       held_rolls_[cell].clear();
       take_troubles(cell, answer);
       for (const api::Job& part : answer.jobs()) {
         if (!has_ended(part) && !part.held().empty()) held_rolls_[cell].push_back(part);
         const bool needs_news = part.cells_size() > 1 || !part.request().patch_level().empty();
-        if (is_own && needs_news && knows_other_rolls(part) && seen->insert(part.id()).second) {
+        const Time seen_at = known.contains(part.id()) ? known.at(part.id()) : asked_at;
+        jobs_seen_at_[cell][part.id()] = seen_at;
+        if (is_own && needs_news && knows_other_rolls(part, seen_at) &&
+            seen->insert(part.id()).second) {
           pass_on(part, own_cells);
         }
       }
@@ -66,14 +72,15 @@ void JobNews::take_troubles(const std::string& cell, const Answer& answer) {
   }
 }
 
-// A cell that has not answered lately may have a roll that is held.
-bool JobNews::knows_other_rolls(const api::Job& job) const {
+// A cell may have a roll that is held, unless it has answered lately, and since this one began.
+bool JobNews::knows_other_rolls(const api::Job& job, Time seen_at) const {
   if (has_ended(job) || job.request().patch_level().empty()) return true;
   const auto leadership = election_.leadership();
   return std::ranges::all_of(leadership->cells, [&](const auto& entry) {
     const std::string& cell = entry.first.value;
-    const auto last = answered_at_.find(cell);
-    return (last != answered_at_.end() && now() - last->second < kAnswerLasts) ||
+    const auto last = answered_as_of_.find(cell);
+    return (last != answered_as_of_.end() &&
+            last->second >= std::max(seen_at, now() - kAnswerLasts)) ||
            std::ranges::count(job.cells(), cell) > 0;
   });
 }
