@@ -6,8 +6,8 @@
 
 **Cause.** A leader went by its own flags alone.
 
-**Fix.** A leader that lacks such a command holds its jobs while another controller has it, and keeps what is owed. A dead controller counts until it is retired, since its death is what causes the election.
+**Fix.** A leader that lacks such a command holds its jobs while another controller has it, and keeps what is owed. A dead controller counts if this one saw it alive, since its death is what causes the election. At first every dead one counted, so removing a command held all jobs for a day; an independent attempt to break the fix, by a model, found that.
 
-**Tests.** `leader_without_a_move_command_skips_it`, in two forms.
+**Tests.** `leader_without_a_move_command_skips_it`, in two forms, and `dead_controllers_command_holds_a_rescue`.
 
 **Cost.** Jobs wait while these commands are being added to the controllers, or taken from them.

@@ -6,7 +6,7 @@
 
 **Cause.** Each cell judged the request, and kept its receipt, by itself. Nothing brought them together.
 
-**Fix.** The API first asks every cell whether it would refuse the request as late. Pauses, resumptions and changes have numbers, and a part takes a higher one from the news of the others. The job's first cell takes a change first, so no two changes share a number. A repeat looks for its receipt in every cell, and goes out under its first number. One counter for both was dropped on paper: a halted part would not have shown whether the last word was a pause.
+**Fix.** The API first asks every cell whether it would refuse the request as late. It leaves out a leader of 0.4.0, which carried that question out as a command in a first draft (`trial_changes_a_job_under_a_leader_of_0_4`). Pauses, resumptions and changes have numbers, and a part takes a higher one from the news of the others. The job's first cell takes a change first, so no two changes share a number. A repeat looks for its receipt in every cell, and goes out under its first number. One counter for both was dropped on paper: a halted part would not have shown whether the last word was a pause.
 
 **Tests.** `job_change_reaches_only_one_cell`, `repeat_splits_a_job`, `repeated_creation_revives_a_guest` and `Steering.*`.
 

@@ -64,6 +64,14 @@ std::vector<Question> commands_for(const Call& call, const std::vector<Answer>& 
 void unless_overtaken(const CallPtr& call, std::vector<Question> trials,
                       const std::function<void()>& go_on) {
   if (trials.size() < 2) return go_on();
+  // A leader of 0.4.0 would carry a trial out.
+  const auto leadership = call->parts.services.election.leadership();
+  std::erase_if(trials, [&](const Question& trial) {
+    const auto cell = leadership->cells.find(CellId(trial.cell()));
+    if (cell == leadership->cells.end()) return true;
+    const auto leader = leadership->heartbeats.find(cell->second.controller);
+    return leader == leadership->heartbeats.end() || !leader->second.is_after_release_4();
+  });
   for (Question& trial : trials) {
     trial.clear_audit();
     trial.clear_receipt();

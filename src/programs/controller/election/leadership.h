@@ -28,6 +28,7 @@ struct Leadership {
   std::vector<std::string> controllers;  // those alive
   std::map<std::string, Heartbeat> heartbeats;  // theirs
   std::vector<std::string> dead;
+  std::map<std::string, Heartbeat> last_heartbeats;  // theirs
   std::set<std::string> commands;  // the flags of those that any of them has, alive or dead
   std::set<std::string> unheard;   // taken to be alive, only because we have just started
   Time lease_end = Time::min();

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <string>
+#include <vector>
 
 #include "base/latest.h"
 #include "programs/controller/election/leadership.h"
@@ -12,22 +12,21 @@
 namespace ferry::controller {
 
 // A revocation, or the removal of a token, may reach only some controllers' files. So each also
-// refuses any key that another has revoked, and any token that a newer file lacks. No controller
-// lets anybody in on another's word. Thread-safe.
+// refuses any key that a newer file revokes, and any token that a newer file lacks, even if that
+// file's controller is dead. No controller lets anybody in on another's word. Thread-safe.
 class Withdrawals {
  public:
   Withdrawals(Latest<Tokens>& tokens, HostKeys& host_keys)
       : tokens_(tokens), host_keys_(host_keys) {}
 
-  // After a failure, the last good list stays. A success forgets what dead controllers had said.
+  // After a failure, the last good list stays.
   Result<> load_tokens(const std::filesystem::path& file);
   Result<> load_revoked(const std::filesystem::path& file);
 
-  // Takes the others' lists from their heartbeats, and adds ours to `own` if any may lack them.
-  void exchange(const Leadership& leadership, const std::string& own_name, Heartbeat& own);
+  void hear(const Leadership& leadership, const std::string& own_name);
+  void tell(const Leadership& leadership, Heartbeat& own);
 
  private:
-  void forget_the_dead() FERRY_REQUIRES(mutex_);
   void apply() FERRY_REQUIRES(mutex_);
 
   Latest<Tokens>& tokens_;
@@ -35,8 +34,7 @@ class Withdrawals {
   Mutex mutex_;
   Tokens own_tokens_ FERRY_GUARDED_BY(mutex_);
   Access own_ FERRY_GUARDED_BY(mutex_);
-  std::map<std::string, Access> others_ FERRY_GUARDED_BY(mutex_);  // by controller
-  std::set<std::string> alive_ FERRY_GUARDED_BY(mutex_);
+  std::vector<Access> others_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::controller
