@@ -126,7 +126,7 @@ class Fleet(Deployment):
         self.post(
             "vms",
             id=name,
-            host=host,
+            **({"host": host} if host else {}),
             memory_mib=mib,
             vcpus=vcpus,
             workload=workload,
