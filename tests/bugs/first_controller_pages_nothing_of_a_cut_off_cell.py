@@ -7,12 +7,7 @@ import os
 import signal
 
 from fleet import Fleet, main, until, within
-from promise_scenes import CONTROL, Endpoint, must_ferry
-
-from tests.lab import system
-from tests.lab.plan.topology import CONTROL_PORT
-
-CUT = f"table ip cut {{ chain out {{ type filter hook output priority 0; tcp dport {CONTROL_PORT} drop; }}; }}"
+from promise_scenes import CONTROL, Endpoint, keep_from_other_controllers, must_ferry
 
 
 def check():
@@ -28,8 +23,7 @@ def check():
         until(lambda: "c0" in fleet.get("status")["controllers"], "c0's return", 30)
     name = until(leader, "a leader", 30)
     if not CONTROL:
-        with system.inside("c0"):
-            system.run("nft", CUT)
+        keep_from_other_controllers("c0")
     os.kill(fleet.hosts["r0h0"].guests()[0][2], signal.SIGKILL)
     of_loss = lambda event: event.get("concern", {}).get("kind") == "guest_lost"
     pages = lambda: [event["state"] for event in pager.taken if of_loss(event)]

@@ -10,7 +10,7 @@ import shutil
 import signal
 
 from fleet import *
-from tests.lab.plan.topology import LANE_PORT
+from tests.lab.plan.topology import CONTROL_PORT, LANE_PORT
 
 CONTROL = "control" in sys.argv
 FOLDER = credentials.FOLDER
@@ -169,3 +169,10 @@ class Endpoint:
 
     def has(self, **facts):
         return any(facts.items() <= event.items() for event in self.taken)
+
+
+def keep_from_other_controllers(name):
+    """That controller can ask no other, but still reaches every member of the store."""
+    rule = f"type filter hook output priority 0; tcp dport {CONTROL_PORT} drop;"
+    with system.inside(name):
+        system.run("nft", f"table ip deaf {{ chain out {{ {rule} }}; }}")

@@ -11,7 +11,7 @@ import signal
 import time
 
 from fleet import Fleet, main, until, within
-from promise_scenes import CONTROL, Endpoint
+from promise_scenes import CONTROL, Endpoint, keep_from_other_controllers
 
 from tests.lab.plan import scenario
 
@@ -40,10 +40,10 @@ def check():
         )
 
     until(pages, "the page", 60)
-    last = cuts.pop(until(lambda: status().get("cells"), "a leader", 30)[0]["leader"])
-    if CONTROL:
-        last.end()
-    cuts.popitem()[1].end()
+    if not CONTROL:
+        keep_from_other_controllers("c0")
+    for one in cuts.values():
+        one.end()
     until(lambda: "c0" in status()["controllers"], "c0 to be back", 60)
     within(10, lambda: "cleared" in pages())
     assert fleet.get("vms/db")["state"] == "lost"
