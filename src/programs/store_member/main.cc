@@ -10,6 +10,7 @@
 #include "programs/store_member/etcd.h"
 #include "programs/store_member/member.h"
 #include "programs/store_member/recovery.h"
+#include "programs/store_member/seats.h"
 #include "programs/store_member/settings.h"
 #include "programs/store_member/snapshot_keeper.h"
 #include "programs/store_member/statuses.h"
@@ -86,7 +87,9 @@ Exit show_members(Client& client, const Json& given) {
     members.push_back({{"name", member.id},
                        {"url", member.raft_url},
                        {"applied_index", nullptr},
-                       {"state", "counted by the store, but not in this list of members"}});
+                       {"state", is_empty_seat(member)
+                                     ? "counted in the place of a member that has yet to catch up"
+                                     : "counted by the store, but not in this list of members"}});
   }
   client.print_list(members, {"MEMBER", "ADDRESS", "APPLIED", "STATE"}, [](const Json& member) {
     return Row{text(member, "name"), text(member, "url"), text(member, "applied_index"),

@@ -196,6 +196,39 @@ TEST(Descent, NoNumberDecidesBetweenStoresThatNeverMet) {
   }
 }
 
+TEST(Descent, AStoreOfFewerMembersIsNotOutvotedByTheOneThatItReplaced) {
+  MemberStatus fewer = of_store(9, {5, 9}, stopped(1, 1, 4, {1}));
+  fewer.set_is_astray(true);
+  const MemberStatus old = of_store(5, {5}, stopped(2, 2, 90));
+  const auto chosen = [&] {
+    return choose_who_restarts({fewer, old, of_store(5, {5}, stopped(3, 2, 90))});
+  };
+  EXPECT_THAT(chosen().error(), HasSubstr("which is the later"));
+  EXPECT_THAT(check_most_complete(old, {fewer}).error(), HasSubstr("are of two stores"));
+  EXPECT_THAT(check_most_complete(fewer, {old}).error(), HasSubstr("are of two stores"));
+  fewer.set_is_overruled(true);
+  EXPECT_THAT(*chosen(), UnorderedElementsAre("s2", "s3"));
+}
+
+TEST(Descent, ItsLineagePlacesADiskThatHasLostItsLabel) {
+  const auto disk = [](uint64_t store, const std::vector<uint64_t>& lineage, uint64_t cluster) {
+    MemberStatus member = of_store(store, lineage, stopped(1, 2, 9));
+    member.mutable_log()->set_cluster_id(cluster);
+    return member;
+  };
+  const auto verdicts = [](const MemberStatus& one, const MemberStatus& two) {
+    return std::pair(holds_more(one, two), holds_more(two, one));
+  };
+  EXPECT_EQ(verdicts(disk(0, {5, 9}, 2), disk(5, {5}, 1)), std::pair(true, false));
+  EXPECT_EQ(verdicts(disk(9, {5, 9}, 2), disk(0, {5}, 1)), std::pair(true, false));
+  EXPECT_EQ(verdicts(disk(0, {5, 9}, 2), disk(0, {5}, 1)), std::pair(true, false));
+  EXPECT_EQ(verdicts(disk(0, {}, 2), disk(5, {5}, 1)), std::pair(true, true));
+
+  MemberStatus own = disk(0, {}, 2);
+  *own.add_given_up() = disk(5, {5}, 1);
+  EXPECT_THAT(check_disks_given_up(own, {own}).error(), HasSubstr("are of two stores"));
+}
+
 // One of four voters, or the learner 5.
 MemberStatus unbroken(uint64_t id, uint64_t index,
                       const std::vector<uint64_t>& next = {1, 2, 3, 4}) {
