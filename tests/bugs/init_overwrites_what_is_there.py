@@ -27,6 +27,12 @@ def check():
     done = ferry("init", folder, "--store", "s1=127.0.0.2", code=None)
     if file.read_text() != before:
         return f"{file.name} was overwritten, and init said only {done.stdout.strip()!r}"
+    ferry("keys", "token", folder, "alice", code=None)
+    if "tokens" in sys.argv and (folder / "tokens").exists():
+        return "a list of tokens was begun anew"
+    ferry("init", folder, "--controller", "c1=127.0.0.2")
+    if "127.0.0.2" not in (folder / "admin.toml").read_text():
+        return "admin.toml did not get a new controller"
 
 
 main(check)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 #include <optional>
+#include <thread>
 
 #include "programs/cli/child.h"
 #include "programs/store_member/etcd.h"
@@ -11,12 +12,14 @@ namespace ferry::store_member {
 namespace {
 
 // Members drop their history at slightly different times, and can't be compared in between.
-constexpr int kComparisonTries = 3;
+constexpr int kComparisonTries = 4;
+constexpr Duration kRestPerTry = 200ms;
 
 struct Summary {
   std::string store;
   bool lacks_revision = false;
   std::optional<EtcdHash> hash;
+  std::string failure;
 };
 
 // Some member has already answered at `revision`, so a sound one can't answer at an earlier one.
@@ -32,12 +35,16 @@ Summary summarize(const Etcd& etcd, const std::string& etcdctl, uint64_t revisio
     hash = etcd.hash(etcdctl, Etcd::kLatest);
     if (hash && hash->latest_revision != revision) return summary;
   }
-  if (hash) summary.hash = *hash;
+  if (hash) {
+    summary.hash = *hash;
+  } else {
+    summary.failure =
+        "etcdctl failed on " + etcd.name() + ": " + hash.error().substr(0, hash.error().find('\n'));
+  }
   return summary;
 }
 
 std::optional<bool> hold_the_same(const Summary& one, const Summary& other) {
-  if (one.store.empty() || one.store != other.store) return std::nullopt;
   if (one.lacks_revision != other.lacks_revision) return false;
   if (!one.hash || !other.hash) return std::nullopt;
   if (one.hash->compacted_to != other.hash->compacted_to) return std::nullopt;
@@ -62,8 +69,15 @@ Comparison compare_once(const StoreSettings& settings, const std::string& etcdct
   Comparison found;
   for (const auto& [name, summary] : summaries) {
     for (const auto& [other, others] : summaries) {
-      const std::optional<bool> same = hold_the_same(summary.get(), others.get());
-      if (same && other != name) (*same ? found.alike : found.differing)[name].insert(other);
+      const Summary& own = summary.get();
+      if (other == name || own.store.empty() || own.store != others.get().store) continue;
+      if (const std::optional<bool> same = hold_the_same(own, others.get())) {
+        (*same ? found.alike : found.differing)[name].insert(other);
+      } else if (!own.failure.empty()) {
+        found.failure = own.failure;
+      } else if (found.failure.empty()) {
+        found.failure = "they were dropping their history; try again";
+      }
     }
   }
   return found;
@@ -76,6 +90,7 @@ Result<Comparison> compare_members(const StoreSettings& settings, std::vector<Se
   if (!etcdctl) return fail(etcdctl.error());
   Comparison found;
   for (int tries = 0; tries < kComparisonTries && members.size() > 1; ++tries) {
+    std::this_thread::sleep_for(tries * kRestPerTry);
     found = compare_once(settings, *etcdctl, members);
     if (!found.alike.empty() && found.alike.begin()->second.size() + 1 == members.size()) break;
   }

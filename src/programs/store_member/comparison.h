@@ -14,6 +14,7 @@ namespace ferry::store_member {
 // Two members are in neither if they could not be compared, as when one is silent.
 struct Comparison {
   std::map<std::string, std::set<std::string>> alike, differing;
+  std::string failure;  // why two that both answer could not be compared
 };
 
 // Compares every record and its history, by etcd's hash of them. No disk can make members of this

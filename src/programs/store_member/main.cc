@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -32,14 +33,17 @@ Exit run_member(Client&, const Json& given) {
   return Exit::kOk;
 }
 
-// Adds any differences between the voters to the states in `members`. Returns whether there are
-// none.
+// Adds any differences between the voters to the states in `members`. Returns whether all were
+// found to agree.
 bool note_differences(const StoreSettings& settings, const std::vector<MemberStatus>& voters,
                       boost::json::array& members) {
-  const Result<Comparison> found = compare_members(settings, voters);
-  if (!found) {
-    fmt::print(stderr, "The members' records were not compared: {}\n", found.error());
-    return true;
+  Result<Comparison> found = compare_members(settings, voters);
+  if (!found) found = Comparison{.failure = found.error()};
+  if (found->differing.empty() && voters.size() > 1 &&
+      found->alike[voters.front().name()].size() + 1 < voters.size()) {
+    fmt::print(stderr, "The members' records were not compared: {}\n",
+               found->failure.empty() ? "one has stopped answering" : found->failure);
+    return false;
   }
   for (Json& member : members) {
     const auto others = found->differing.find(text(member, "name"));
@@ -131,6 +135,16 @@ Exit recover(Client&, const Json& given) {
   return Exit::kOk;
 }
 
+// An operator's own would clash with our flags, or change what etcdctl does.
+void forget_settings_of_etcdctl() {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view setting = *entry;
+    if (setting.starts_with("ETCDCTL_")) names.emplace_back(setting.substr(0, setting.find('=')));
+  }
+  for (const std::string& name : names) ::unsetenv(name.c_str());
+}
+
 Exit run_program(int argc, char** argv) {
   Client client;
   CLI::App store("Runs and repairs a member of the controllers' etcd.", "ferry-store");
@@ -171,6 +185,7 @@ Exit run_program(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   ferry::store_member::become_etcd_if_asked({argv, argv + argc});
+  ferry::store_member::forget_settings_of_etcdctl();
   // For etcd, which on a large machine spends half of its time waking a thread for every core.
   if (std::thread::hardware_concurrency() > 4) ::setenv("GOMAXPROCS", "4", /*overwrite=*/0);
   return static_cast<int>(ferry::store_member::run_program(argc, argv));

@@ -9,7 +9,7 @@
 namespace ferry::store_member {
 
 // Saves a consistent copy of the store, taken from a member that is part of a majority.
-void back_up_store(const StoreSettings& settings, const std::filesystem::path& file);
+void back_up_store(const StoreSettings& settings, std::filesystem::path file);
 
 // Makes this stopped member found a new store at its next start, which the others then join. The
 // store's data comes from `backup` or, without one, from this member's disk. Returns a sentence

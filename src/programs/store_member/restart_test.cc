@@ -55,6 +55,17 @@ TEST(Restart, NobodyStartsWhileAMajorityElects) {
               IsEmpty());
 }
 
+TEST(Restart, OneThatCannotStartIsLeftOutUnlessItIsNeeded) {
+  MemberStatus unable = stopped(3, 2, 9);
+  unable.set_cannot_start(true);
+  const auto chosen_with = [&](const MemberStatus& second) {
+    return *choose_who_restarts({stopped(1, 2, 5), second, unable});
+  };
+  EXPECT_THAT(chosen_with(stopped(2, 2, 9)), UnorderedElementsAre("s1", "s2"));
+  EXPECT_THAT(chosen_with(stopped(2, 2, 8)), UnorderedElementsAre("s2", "s3"));
+  EXPECT_THAT(chosen_with(empty("s2")), UnorderedElementsAre("s1", "s3"));
+}
+
 TEST(Restart, ALearnerIsNoVoter) {
   EXPECT_THAT(*choose_who_restarts({running(stopped(1, 2, 9, {1, 2})), stopped(2, 2, 8, {1, 2}),
                                     running(stopped(3, 2, 9, {1, 2}))}),

@@ -67,32 +67,62 @@ void append(const fs::path& file, const std::string& lines, Readers readers) {
   must(write_file_durably(file, text + lines, readers));
 }
 
-// Makes the token list only if there is none, since the operator may have edited it.
+// Makes the token list only if there is none, since the operator may have edited it. If they have
+// moved it away, a new one would lack the tokens that they added, and bring back any that they
+// withdrew. Only a first run that was cut short leaves a secret without its client file.
 void make_tokens(const fs::path& folder) {
-  if (fs::exists(folder / "tokens")) return;
+  const auto is_in_use = [&](const FirstToken& token) {
+    return fs::exists(folder / (token.name + ".token")) &&
+           fs::exists(folder / (token.name + ".toml"));
+  };
+  if (fs::exists(folder / "tokens") || std::ranges::any_of(kFirstTokens, is_in_use)) return;
   std::string list = "# For the controllers: role, name in the audit trail, secret, last day.\n";
   for (const auto& [name, role] : kFirstTokens) {
-    const std::string secret = net::random_hex(kTokenBytes) + "\n";
-    must(write_file_durably(folder / (name + ".token"), secret, Readers::kOwner));
-    list += fmt::format("{:9} {:9} {}", role, name, secret);
+    const fs::path file = folder / (name + ".token");
+    std::string secret;
+    if (!(std::istringstream(text_if_present(file)) >> secret)) {
+      secret = net::random_hex(kTokenBytes);
+      must(write_file_durably(file, secret + "\n", Readers::kOwner));
+    }
+    list += fmt::format("{:9} {:9} {}\n", role, name, secret);
   }
   must(write_file_durably(folder / "tokens", list, Readers::kOwner));
 }
 
 // Lists every controller that the folder has ever been told of.
-void write_client_files(const fs::path& folder) {
+std::string line_of_controllers(const fs::path& folder) {
   std::vector<std::string> urls;
   std::error_code none_yet;
   for (const auto& entry : fs::directory_iterator(folder / "controllers", none_yet)) {
     if (const auto url = read_file(entry.path() / "url")) urls.push_back('"' + *url + '"');
   }
   std::ranges::sort(urls);
+  return fmt::format("\ncontrollers = [{}]\n", fmt::join(urls, ", "));
+}
+
+// In a file that is there, it changes only the list of controllers, and only if that is still the
+// `former_line`.
+void write_client_files(const fs::path& folder, const std::string& former_line,
+                        const std::vector<Server>& named) {
+  const std::string line = line_of_controllers(folder);
   for (const auto& [name, role] : kFirstTokens) {
-    const auto text = fmt::format(
-        "# For `ferry --config`. Paths are relative to this file.\n"
-        "controllers = [{}]\nca-file = \"ca.pem\"\ntoken-file = \"{}.token\"\n",
-        fmt::join(urls, ", "), name);
-    must(write_file_durably(folder / (name + ".toml"), text, Readers::kEveryone));
+    const fs::path file = folder / (name + ".toml");
+    const std::string before = text_if_present(file);
+    std::string text = before;
+    if (text.empty()) {
+      text = fmt::format(
+          "# For `ferry --config`. Paths are relative to this file."
+          "{}ca-file = \"ca.pem\"\ntoken-file = \"{}.token\"\n",
+          line, name);
+    } else if (const size_t at = text.find(former_line); at != std::string::npos) {
+      text.replace(at, former_line.size(), line);
+    }
+    if (text != before) must(write_file_durably(file, text, Readers::kEveryone));
+    for (const Server& controller : named) {
+      if (text.find('"' + controller.url() + '"') != std::string::npos) continue;
+      fmt::print(stderr, "{} keeps its own list of controllers, which lacks {}.\n", file.string(),
+                 controller.url());
+    }
   }
 }
 
@@ -219,6 +249,7 @@ size_t fill_fleet_folder(const fs::path& folder, const FleetMembers& members) {
   }
   const Authorities authorities = open_authorities(folder);
   make_tokens(folder);
+  const std::string former_controllers = line_of_controllers(folder);
   size_t issued = 0;
   for (const Server& one : members.controllers) {
     issued +=
@@ -228,7 +259,7 @@ size_t fill_fleet_folder(const fs::path& folder, const FleetMembers& members) {
     issued += add_server(folder / "store" / one.name, "store", one, members, authorities);
   }
   note_store_members(folder / "store");
-  write_client_files(folder);
+  write_client_files(folder, former_controllers, members.controllers);
   return issued;
 }
 
@@ -308,6 +339,10 @@ void restore_host(const fs::path& folder, const std::string& host) {
 std::string add_token(const fs::path& folder, const std::string& name, const std::string& role,
                       std::optional<std::chrono::days> lifetime) {
   const Fd lock = lock_existing(folder);
+  if (!fs::exists(folder / "tokens")) {  // a list of one would withdraw every other token
+    throw CommandError{Exit::kFailed,
+                       (folder / "tokens").string() + " is missing: put a controller's copy back"};
+  }
   const std::string secret = net::random_hex(kTokenBytes);
   std::string line = fmt::format("{:9} {:9} {}", role, name, secret);
   if (lifetime) line += fmt::format(" {:%F}", fmt::gmtime((unix_time() + *lifetime) / 1s));
