@@ -6,4 +6,7 @@
 
 **Fix.** When libvirt is seen to have such a VM as asleep, it is told of a resume and a shutdown, and then ends or restarts the VM as usual. An enrolled VM that is given back gets the same events, which no test shows.
 
-**Test.** `arrived_vm_that_powers_off_stays_asleep`.
+**A second cause.** The test then failed once under load. `ferry-qemu` had asked about the domain's job while the new libvirtd was still asking QEMU. That question waited 30 s for the arrival's job, which only the same thread could end.
+It now waits until libvirtd has done with QEMU.
+
+**Test.** `arrived_vm_that_powers_off_stays_asleep`. Its form `slow` meets that moment every time.
