@@ -7,3 +7,5 @@
 **Fix.** The hold is released during a backup too, which does not ask QEMU to give its disks up.
 
 **Test.** `waiting_backup_keeps_an_enrolled_vm_stopped`.
+
+**A second cause.** The test failed once in five at a load of 200. By reading, the backup began between Ferry's look for a job and the start of its own, which then waited 30 s. Ferry now watches for a backup during that wait.

@@ -37,6 +37,23 @@ bool leads_to_lock_manager(const Fd& socket) {
   return peer.ends_with("/virtlockd-sock") || peer.ends_with("/sanlock.sock");
 }
 
+// A backup that has waited may get in first, and our job would then wait 30 s for it. That backup
+// will do instead, so this gives no handle.
+Result<libvirt::Handle> begin_long_job(const std::function<Result<libvirt::Handle>()>& find_domain,
+                                       const libvirt::Handle& watched) {
+  auto begun = libvirt::in_background([find_domain]() -> Result<libvirt::Handle> {
+    Result<libvirt::Handle> domain = find_domain();
+    if (!domain) return domain;
+    if (const Result<> job = libvirt::begin_migration(*domain); !job) return fail(job.error());
+    return domain;
+  });
+  while (begun.wait_for(200ms) != std::future_status::ready) {
+    if (libvirt::job_operation(watched) == VIR_DOMAIN_JOB_OPERATION_BACKUP)
+      return libvirt::Handle();
+  }
+  return begun.get();
+}
+
 }  // namespace
 
 Result<memory::ForeignLayout> ForeignQemu::enrol(Qmp& monitor, uint64_t pages,
@@ -153,8 +170,9 @@ Result<> ForeignQemu::release(const std::function<Result<libvirt::Handle>()>& fi
     virDomainJobInfo job{};
     if (::virDomainGetJobInfo(domain->get(), &job) != 0) return libvirt::check(-1);
     if (job.type == VIR_DOMAIN_JOB_NONE) {
-      if (Result<> begun = libvirt::begin_migration(*domain); !begun) return begun;
-      long_job = std::move(*domain);
+      Result<libvirt::Handle> begun = begin_long_job(find_domain, *domain);
+      if (!begun) return fail(begun.error());
+      long_job = std::move(*begun);
     } else if (const int kind = libvirt::job_operation(*domain);
                kind != VIR_DOMAIN_JOB_OPERATION_MIGRATION_OUT &&
                kind != VIR_DOMAIN_JOB_OPERATION_BACKUP) {
