@@ -53,13 +53,10 @@ These were read in the code, or seen in passing. None has been followed up, and 
 
 ## From the checks after 0.4
 *2027-01-09*. None of these has a case in the suite.
-- Shown three times, by a script that takes 16 minutes: cells forget a job one by one, so a concern can name a job that gets 404.
 - `card_slows_after_a_fast_move` failed once under load. `ccd7bcb` may have cured it.
-- The API takes `"destination": ""`, `"destination_selector": ""` and `?selector=` for no restriction.
 - An agent that goes back to 0.4.0 and forward again may keep stale residents, and report false deaths.
 - An election resets the count of a silent patch's repeats, and the end of a failed roll clears `untried_level`.
 - A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder.
-- A failed probe of the hypervisor wipes a source's `no_hybrid` and its CPU's facts.
 - A destination whose data disk hangs takes no real VM that has a definition.
 - A vCPU that is pinned to a set of CPUs may land on `reserved-cpus`. An abort after the Load may leave a qcow2's bitmaps marked as in use.
 - A leader that reaches the store, but none of its hosts, keeps its cell.
