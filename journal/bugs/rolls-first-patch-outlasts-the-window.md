@@ -6,7 +6,7 @@
 
 **Cause.** The roll went by its longest patch so far, which is 0 at first.
 
-**Fix.** Until a patch has been timed, it is taken to need the whole patch deadline. A roll whose window is shorter than that is refused, so that it does not stand idle all night.
+**Fix.** Until a patch has been timed, it is taken to need the whole patch deadline. A roll whose window is shorter than that is refused, so that it does not stand idle all night. An independent check, by a model, showed two rolls that still did (`accepted_roll_begins_no_patch`). So notices now count against the window, and a roll that 0.4 accepted keeps the old rule.
 
 **Cost.** A roll with a window of under an hour must now give a shorter `--patch-deadline-s`.
 

@@ -29,6 +29,7 @@ def check():
             **({"host_selector": "disk=ssd"} if tier == "ssd" else {}),
             "anti_affinity": "".join(group),
         }
+        more = {key: value for key, value in more.items() if value}
         fleet.boot(name, host, int(mib), more=more, accesses_per_s=5)
     request = {"kind": "rolling", "hosts": list(HOSTS), "patch_level": "new", "max_hosts_down": 2}
     request |= {"soak_s": 0, "canary_hosts": 0} if CONTROL else {"soak_s": 1}

@@ -5,7 +5,7 @@ ferry_library(ferry_concerns status/concerns.cc LINKS ferry_fleet_messages)
 ferry_test(concerns_test status/concerns_test.cc LINKS ferry_concerns)
 
 ferry_library(ferry_planner
-  planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/trial.cc
+  planner/course.cc planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/trial.cc
   planner/make_room.cc planner/pace.cc planner/packing.cc planner/spread.cc planner/waves.cc
   LINKS ferry_base ferry_wire)
 
@@ -23,7 +23,7 @@ ferry_library(ferry_fleet
   model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc
   jobs/doubts.cc
   jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
-  jobs/patience.cc jobs/places.cc jobs/turns.cc jobs/soak.cc jobs/unmovable.cc
+  jobs/patience.cc jobs/places.cc jobs/look_ahead.cc jobs/turns.cc jobs/soak.cc jobs/unmovable.cc
   orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_transport ferry_wire)
 
@@ -37,7 +37,7 @@ ferry_test(fleet_test
   status/forwarders_test.cc status/figures_test.cc jobs/rescues_test.cc
   status/verdicts_test.cc status/routes_test.cc status/outages_test.cc status/ended_jobs_test.cc
   status/patch_end_test.cc jobs/last_look_test.cc jobs/forgotten_test.cc jobs/by_hand_test.cc
-  jobs/room_test.cc jobs/soak_test.cc jobs/cells_of_a_roll_test.cc jobs/truths_test.cc
+  jobs/room_test.cc jobs/soak_test.cc jobs/cells_of_a_roll_test.cc jobs/elections_test.cc jobs/truths_test.cc
   jobs/steering_test.cc
   jobs/prospects_test.cc model/experience_test.cc planner/pace_test.cc
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
@@ -45,7 +45,7 @@ ferry_test(fleet_test
   observe/clones_test.cc
   jobs/blocked_hosts_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
-  planner/planner_test.cc
+  planner/planner_test.cc planner/full_cells_test.cc
   cell_test.cc
   LINKS ferry_fleet_testing)
 target_compile_definitions(fleet_test PRIVATE FERRY_DOCS="${PROJECT_SOURCE_DIR}/docs")

@@ -132,6 +132,18 @@ TEST(CellsOfARoll, OneWithASilentRackPassesItsTurnAndGetsAnother) {
   EXPECT_TRUE(fleet.finish());
 }
 
+TEST(CellsOfARoll, OneKeepsItsTurnWhileTheCommandOfASkippedHostRuns) {
+  Fleet fleet(2);
+  Rig& first = fleet.cells[0];
+  fleet.roll(1);
+  first.cell->set_patch_locks({"r1h1"});
+  for (const auto& [name, host] : first.hosts.hosts) first.command("skip_host: '" + name + "'");
+  const auto has_begun = [&] { return Fleet::count_flashed(fleet.cells[1]) > 0; };
+  EXPECT_FALSE(fleet.run_until(has_begun, 60s));
+  first.cell->set_patch_locks({});
+  EXPECT_TRUE(fleet.finish());
+}
+
 TEST(CellsOfARoll, OneWhoseCanaryIsSilentKeepsItsTurn) {
   Fleet fleet(2);
   Rig& first = fleet.cells[0];

@@ -7,6 +7,7 @@
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/pending.h"
 #include "core/fleet/jobs/replies.h"
 #include "core/fleet/jobs/steering.h"
@@ -100,11 +101,15 @@ std::optional<Reply> check_hosts(const Model& model, const Request& request) {
 }
 
 bool could_patch_nothing(const Model& model, const Job& proposed) {
-  return lacks_time_to_patch(model, proposed) && window_left_s(model, proposed) > 0 &&
-         std::ranges::any_of(model.hosts(), [&](const auto& entry) {
-           const Request& request = proposed.request();
-           return covers(request, entry.second) && !shows_level(request, entry.second);
-         });
+  bool any = false;
+  for (const auto& [name, host] : model.hosts()) {
+    if (!covers(proposed.request(), host) || shows_level(proposed.request(), host)) continue;
+    double wait_s = 0;
+    for (const Vm* vm : *host.vms) wait_s = std::max<double>(wait_s, notice_s(proposed, *vm));
+    if (!lacks_time_to_patch(model, proposed, wait_s)) return false;
+    any = true;
+  }
+  return any && window_left_s(model, proposed) > 0;
 }
 
 Reply submit(Model& model, const Command::SubmitJob& command) {

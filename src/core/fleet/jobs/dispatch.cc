@@ -10,6 +10,7 @@
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/look_ahead.h"
 #include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/prospects.h"
 #include "core/fleet/jobs/put_off.h"
@@ -232,6 +233,53 @@ class Survey {
     return true;
   }
 
+  // For the cell's only job: see chart_course().
+  Layout at_rest() {
+    const auto place_of = [](const Vm& vm) {
+      return vm.migrations->empty() ? &vm.host() : (*vm.migrations->begin())->destination;
+    };
+    std::vector<const Vm*> vms;
+    for (const auto& [id, vm] : model_.vms()) {
+      if (vm.status->is_alive()) vms.push_back(&vm);
+    }
+    std::ranges::stable_sort(vms, {}, [&](const Vm* vm) {
+      const Index host = place_of(*vm)->index_in_plan;
+      const bool has_turn = layout.hosts[host].stage == HostStage::kEmptying;
+      return std::pair(host, has_turn ? std::string_view(vm->name()) : vm->id);
+    });
+    std::vector<Layout::Guest> all;
+    for (const Vm* vm : vms) {
+      Layout::Guest& guest = all.emplace_back(lay_out(*vm, place_of(*vm)->index_in_plan, 0));
+      if (!vm->migrations->empty() && std::exchange(guest.owed_step, kNone) != kNone) {
+        guest.may_step_aside = false;
+      }
+    }
+    Layout rest = layout;
+    rest.guests = std::move(all);
+    rest.flows.clear();
+    for (const Host* host : hosts) {
+      Layout::Host& entry = rest.hosts[host->index_in_plan];
+      entry.steady = !host->status->recorded.quarantined;
+      entry.open |= host->status->reopening && entry.stage <= HostStage::kWaiting;
+      if (entry.stage == HostStage::kDown) entry.stage = HostStage::kEmptying;
+      for (const wire::GuestReport& image : host->report->guests()) {
+        const Vm* vm = find(model_.vms(), image.spec().vm());
+        if (vm == nullptr || place_of(*vm) == host) continue;
+        entry.free_pages += image.spec().pages();
+        if (image.spec().has_machine()) entry.nodes.take(seats_of(image.spec(), *host->report), -1);
+        std::erase(entry.labels, label_of(image.spec().anti_affinity()));
+      }
+    }
+    return rest;
+  }
+
+  void follow(const Course& course) {
+    const Bystanders all = bystanders(0);
+    for (const Index index : follow_with_guests(course, layout, all.guests)) {
+      guests.push_back(all.vms[index]);
+    }
+  }
+
   Layout layout;
   std::vector<const Job*> jobs;
   std::vector<const Host*> hosts;
@@ -300,6 +348,12 @@ class Survey {
       layout.hosts.back().hardware = std::distance(kinds.begin(), kind);
       layout.hosts.back().would_be_canary = kind != kinds.end() && kind->second.as_canaries;
     }
+    if (job && job->is(api::JobRequest::rolling) && job->request().canary_hosts() > 0 &&
+        job->request().soak_s() > 0) {
+      const std::string hardware(joins ? hardware_label_of(host) : hardware_of(host));
+      const auto* kind = find(job->watch.allowances, hardware);
+      if (!kind || kind->as_canaries) layout.hosts.back().untried_kind = label_of("=" + hardware);
+    }
     layout.hosts.back().nodes = node_room_of(host);
     has_pools_ |= has_a_pool(*host.report);
     layout.hosts.back().is_soaking = host.is_soaking();
@@ -349,6 +403,7 @@ class Survey {
                         .label = label_of(spec.anti_affinity()),
                         .movable = is_movable(model_, vm)};
     for (const Host* other : vm.status->other_images) guest.barred.push_back(other->index_in_plan);
+    guest.id = label_of(vm.id);
     guest.is_at_rest = spec.has_machine() && is_at_rest(condition_of(vm));
     add_experience(model_, vm, guest);
     if (spec.has_machine()) {
@@ -452,8 +507,21 @@ class Survey {
   RuleLayout rules_{layout};
 };
 
-Wave turn_hosts(Model& model, Survey& survey, Index job) {
-  Wave wave = plan_wave(survey.layout, job);
+Wave choose_wave(Model& model, Survey& survey, Index index, bool looks_ahead) {
+  const Job& job = *survey.jobs[index];
+  if (!follows_course(job)) {
+    Wave wave = plan_wave(survey.layout, index);
+    const auto turn = [&](Layout& layout) { apply({wave.begin, wave.give_back}, layout); };
+    if (!looks_ahead || (wave.begin.empty() && wave.give_back == kNone) ||
+        may_take_step(model, job, survey.at_rest(), turn)) {
+      return wave;
+    }
+  }
+  return follow_with_hosts(*job.watch.course, survey.layout, index);
+}
+
+Wave turn_hosts(Model& model, Survey& survey, Index job, bool looks_ahead) {
+  Wave wave = choose_wave(model, survey, job, looks_ahead);
   apply(wave, survey.layout);
   survey.jobs[job]->watch.awaits_canary = wave.awaits_canary;
   for (const Index index : wave.begin) transition(model, *survey.hosts[index], Turn::kBegin);
@@ -650,14 +718,22 @@ void dispatch(Model& model, Scope scope) {
   if (!any_job && model.totals->in_flight.empty()) return;
   withdraw_unwanted_moves(model);
 
+  const Job* careful = job_to_look_ahead(model);
+  if (careful) scope = Scope::kWaves;
   Survey survey(model, scope);
   if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
   std::vector<Wave> waves(survey.jobs.size());
   for (Index job = 0; job < survey.jobs.size(); ++job) {
     const Layout::Job& rules = survey.layout.jobs[job];
-    if (scope != Scope::kWaves || !rules.rolling || rules.paused) continue;
-    if (!lacks_time_to_patch(model, *survey.jobs[job])) waves[job] = turn_hosts(model, survey, job);
-    load_trial_hosts(model, *survey.jobs[job], survey.layout, job, survey.hosts);
+    if (scope != Scope::kWaves || rules.paused) continue;
+    if (rules.rolling && !lacks_time_to_patch(model, *survey.jobs[job])) {
+      waves[job] = turn_hosts(model, survey, job, careful != nullptr);
+    }
+    if (follows_course(*survey.jobs[job])) {
+      survey.follow(*survey.jobs[job]->watch.course);
+      if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
+    }
+    if (rules.rolling) load_trial_hosts(model, *survey.jobs[job], survey.layout, job, survey.hosts);
   }
 
   Moves moves = plan_moves(survey.layout);
@@ -679,9 +755,14 @@ void dispatch(Model& model, Scope scope) {
     const bool goes_on = is_evacuation &&
                          std::ranges::count(survey.layout.flows, job, &Layout::Flow::job) == 0 &&
                          owes_steps(job);
-    if (!is_stuck && !goes_on) continue;
+    makes_room[job] = follows_course(*survey.jobs[job]);
+    if ((!is_stuck && !goes_on) || makes_room[job]) continue;
     // Two plans that begin at once would count on the same room, so the second waits its turn.
     makes_room[job] = has_begun_a_plan || survey.make_room(job, is_stuck);
+    if (!makes_room[job] && careful && moves.starts.empty() && has_no_step_left(model, *careful)) {
+      makes_room[job] = turn_to_course(model, *careful, survey.at_rest());
+      continue;
+    }
     if (has_begun_a_plan || !makes_room[job]) continue;
     if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
     moves = plan_moves(survey.layout);
@@ -689,6 +770,13 @@ void dispatch(Model& model, Scope scope) {
     has_begun_a_plan = std::ranges::any_of(moves.starts, [&](const Moves::Start& start) {
       return survey.layout.guests[start.guest].job == job;
     });
+  }
+  const auto take_moves = [&](Layout& rest) {
+    add_starts(rest, survey.layout, moves, makes_room[0]);
+  };
+  if (careful && !follows_course(*careful) && !moves.starts.empty() &&
+      !may_take_step(model, *careful, survey.at_rest(), take_moves)) {
+    moves.starts.clear();
   }
   for (const Index index : moves.leaves) {
     withdraw_migration(model, *survey.flows[survey.layout.stragglers[index].flow],
@@ -736,6 +824,7 @@ void dispatch(Model& model, Scope scope) {
     const Job& job = *survey.jobs[guest.job];
     vm.plan.wait = Wait::kNotPlanned;
     job.stuck.reset();
+    note_move_on_course(model, job, vm, guest, *survey.hosts[destination]);
     vm.host().watch.has_sent = true;
     if (guest.tests_its_host) vm.host().watch.tested_at = model.awake();
     note_gathering(model, vm, *survey.hosts[destination],

@@ -30,9 +30,11 @@ uint32_t less(uint32_t a, uint32_t b) { return a - std::min(a, b); }
 
 bool is_unproven(const Host& host) { return is_down(host) || host.is_soaking(); }
 
-// A part is through as soon as its last host is patched. If it has given up on some of its guests,
-// its canary may wait for them for ever.
-bool has_canary_to_soak(const api::Job& part) {
+// A part is through as soon as its last host is patched. A leader of 0.4 tells of no single kind,
+// and if it has given up on some of its guests, its canary may wait for them for ever.
+bool has_canary_to_soak(const api::Job& part, const std::string& hardware) {
+  if (part.canary().has_places())
+    return part.ended_at() == 0 && places_of(part, hardware).has_one();
   const Canary::State state = part.canary().state();
   return part.ended_at() == 0 &&
          (state == Canary::soaking || (state == Canary::loading && part.vms().waiting() == 0));
@@ -135,9 +137,11 @@ bool is_tried_in_other_cell(const Model& model, const Job& job, const std::strin
     is_earlier &= cell != model.leadership.cell.value;
     const api::Job* part = find(job.watch.other_parts, cell);
     if (part == nullptr && is_earlier) return true;
-    if (part == nullptr || (has_had_its_turn(*part) && !has_canary_to_soak(*part))) continue;
-    const bool has_turn =
-        is_earlier || (part->canary().state() != Canary::waiting && part->after_cell().empty());
+    if (part == nullptr || (has_had_its_turn(*part) && !has_canary_to_soak(*part, hardware)))
+      continue;
+    const bool waits =
+        part->canary().state() == Canary::waiting || places_of(*part, hardware).awaits_canary();
+    const bool has_turn = is_earlier || (!waits && part->after_cell().empty());
     if (has_turn && std::ranges::count(part->canary().trying(), hardware) > 0) return true;
   }
   return false;
@@ -164,8 +168,6 @@ void mark_untried_patches(Model& model, const Job& job) {
 uint32_t share_places(const Model& model, const Job& job, const Tally& tally, uint32_t unproven,
                       Canary::Places& places) {
   const api::Job& view = job.record->view();
-  // Its last hosts have been well for the soak time, and will get no guest.
-  if (view.part_is_through() && !view.part_is_watched()) unproven = 0;
   if (tally.proven == 0) {
     const bool has_turn = view.after_cell().empty() && !has_had_its_turn(view);
     places.set_has_one(unproven > 0);
@@ -178,6 +180,8 @@ uint32_t share_places(const Model& model, const Job& job, const Tally& tally, ui
   const uint32_t least = has_had_its_turn(view) ? 0 : 1;
   const uint32_t kept =
       std::max(least, less(earned, places_wanted_elsewhere(job, places.hardware())));
+  // Its last hosts have been well for the soak time, and can get no guest for now.
+  if (has_had_its_turn(view) && watch_left(model, job) <= 0s) unproven = 0;
   places.set_lent(less(earned, std::max(kept, unproven)));
   return kept;
 }
@@ -208,6 +212,7 @@ void allow_hosts(Model& model, const Job& job) {
     if (job.has_other_parts()) {
       Canary::Places& places = *canary.mutable_places()->add_kinds();
       places.set_hardware(hardware);
+      places.set_awaits_canary(waits);
       const uint32_t share = share_places(model, job, tally, unproven, places);
       if (is_proven && !is_proven_by_older_leader(job, hardware)) limit = std::min(limit, share);
       job.watch.awaits_place |= is_proven && limit == 0 && places.wants_one();
@@ -279,7 +284,8 @@ void note_progress(Model& model, const Job& job) {
   const bool waits = !job.may_start_moves() && !(view.stuck() && only_lacks_news);
   if (std::exchange(job.watch.done, done) != done || waits || lacks_time_to_patch(model, job) ||
       model.unix_time() < job.notices_end_at || view.part_is_through() ||
-      view.canary().state() == Canary::waiting || job.watch.awaits_place ||
+      view.canary().state() == Canary::waiting ||
+      (job.watch.awaits_place && !is_turn_awaited(job)) ||
       std::ranges::any_of(model.totals->in_flight, advances) ||
       std::ranges::any_of(job.status->hosts, is_timed)) {
     job.watch.progress_at = model.awake();
@@ -337,8 +343,13 @@ bool has_halted_for_harm(const Job& job) {
 }
 
 std::string hardware_of(const Host& host) {
-  if (host.may_have_patch()) return host.attempt().before.hardware;
-  return std::string(labelled(*host.report).value_of("hardware").value_or(""));
+  return host.may_have_patch() ? host.attempt().before.hardware : hardware_label_of(host);
+}
+
+std::string hardware_label_of(const Host& host) {
+  const wire::Labels labels = host.labels();
+  const wire::Labelled subject{labels, host.id, host.rack(), host.cell};
+  return std::string(subject.value_of("hardware").value_or(""));
 }
 
 uint64_t abilities_of(const Host& host) {

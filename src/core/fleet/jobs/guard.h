@@ -32,6 +32,7 @@ bool has_halted_for_harm(const Job& job);
 
 // Its `hardware` label. A host that is being patched may be off, so its record has that too.
 std::string hardware_of(const Host& host);
+std::string hardware_label_of(const Host& host);  // as it last reported that
 // A digest of all that decides which guests it can take.
 uint64_t abilities_of(const Host& host);
 

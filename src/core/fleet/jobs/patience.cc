@@ -1,5 +1,7 @@
 #include "core/fleet/jobs/patience.h"
 
+#include "core/fleet/jobs/jobs.h"
+
 namespace ferry::fleet {
 namespace {
 
@@ -17,6 +19,21 @@ bool awaits_a_host(const Model& model, Duration waited) {
       return waited < kPatienceForHosts - kPatienceForRoom;
     }
     return !host.status->steady && waited < kPatienceForSteadiness;
+  });
+}
+
+// A roll that is at work opens the hosts that it has closed, or fails them.
+bool awaits_another_roll(const Model& model, const Job& job) {
+  return std::ranges::any_of(model.hosts(), [&](const auto& entry) {
+    const Host& host = entry.second;
+    const Job* roll = host.status->job;
+    if (!roll || roll == &job || !roll->is(api::JobRequest::rolling) ||
+        roll->state() != api::Job::running || host.holds().outlast_a_patch() ||
+        roll->record->view().stuck() || is_written_off(model, *roll, host)) {
+      return false;
+    }
+    return is_down(host) || (host.phase() == Phase::EMPTYING && host.status->reachable &&
+                             !roll->stuck && !roll->record->view().part_is_through());
   });
 }
 
@@ -42,7 +59,8 @@ bool has_waited_for_room(const Model& model, const Job& job, bool is_stuck) {
       if (move->source->status->takes_guests) job.stuck->moves.emplace_back(move->id);
     }
   }
-  if (awaits_a_host(model, model.now() - job.stuck->since) || awaits_a_move(model, *job.stuck)) {
+  if (awaits_a_host(model, model.now() - job.stuck->since) || awaits_a_move(model, *job.stuck) ||
+      awaits_another_roll(model, job)) {
     job.stuck->steady_since = model.now();
   }
   const bool hears_all = std::ranges::all_of(

@@ -3,15 +3,12 @@
 #include <ranges>
 
 namespace ferry::fleet {
-namespace {
 
 const api::Canary::Places& places_of(const api::Job& part, const std::string& hardware) {
   const auto& kinds = part.canary().places().kinds();
   const auto found = std::ranges::find(kinds, hardware, &api::Canary::Places::hardware);
   return found == kinds.end() ? api::Canary::Places::default_instance() : *found;
 }
-
-}  // namespace
 
 uint32_t places_wanted_elsewhere(const Job& job, const std::string& hardware) {
   return std::ranges::count_if(

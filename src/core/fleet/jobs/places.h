@@ -13,6 +13,7 @@ namespace ferry::fleet {
 // The other cells' news comes twice a second.
 constexpr Duration kNewsTakes = 1500ms;  // there and back
 
+const api::Canary::Places& places_of(const api::Job& part, const std::string& hardware);
 uint32_t places_wanted_elsewhere(const Job& job, const std::string& hardware);
 
 // For a cell that has proven no host of that kind: whether one of the lent places is its own. Call

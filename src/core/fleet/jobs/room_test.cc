@@ -48,6 +48,28 @@ TEST(StepsAside, GuestsThatWaitForAnIdleRollStepAsideAfterTheirNotice) {
   }
 }
 
+TEST(OtherJobs, ARollWaitsForTheRoomOfAHostThatAnotherRollPatches) {
+  Rig rig(1, 2, 2048);
+  rig.create("vm", "r0h1", 512);
+  rig.submit("kind: rolling hosts: 'r0h0' patch_deadline_s: 600", "other");
+  ASSERT_TRUE(rig.run_until([&] { return !rig.hosts["r0h0"].powered; }));
+  rig.hosts["r0h0"].cut = true;
+  rig.submit("kind: rolling hosts: 'r0h1'");
+  rig.run(400s);
+  rig.hosts["r0h0"].cut = false;
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
+TEST(OtherJobs, ADryRunLeavesTheRoomThatIsKeptForTheirGuests) {
+  Rig rig(1, 3, 2048);
+  rig.create("large", "r0h0", 1536);
+  rig.create("small", "r0h1", 768);
+  set_policy(rig, "selector: 'name=large' notice_s: 3600");
+  rig.submit("hosts: 'r0h0'", "other");
+  EXPECT_THAT(rig.submit("hosts: 'r0h1' dry_run: true").plan().DebugString(),
+              HasSubstr("the room left is needed"));
+}
+
 TEST(StepsAside, APlanThatWaitsForANoticeHoldsUpNoOtherJob) {
   Rig rig(2, 3, 2048);
   scatter(rig, "r0");

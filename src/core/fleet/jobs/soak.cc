@@ -98,7 +98,9 @@ void soak(Model& model, const Job& job, const Host& host) {
   }
   Host::Watch::Soak& time = host.watch.soak;
   const bool is_empty = job.request().soak_s() > 0 && !carries_guests(host);
-  const bool any_may_go = job.status->waiting_guests > 0 && !host.watch.suits_no_guest;
+  const bool has_given_up = !job.record->gave_up().empty();
+  const bool any_may_go =
+      job.status->waiting_guests > 0 && !host.watch.suits_no_guest && !has_given_up;
   if (is_empty && (any_may_go || guests_on_or_bound_for(host) > 0)) return time.counted_at.reset();
 
   const Duration more = model.awake() - time.counted_at.value_or(model.awake());
@@ -107,7 +109,9 @@ void soak(Model& model, const Job& job, const Host& host) {
   time.is_empty = is_empty;
   time.counted_at = model.awake();
   if (soak_left(model, job, host) > 0s) return;
-  if (is_empty) {
+  if (is_empty && has_given_up) {
+    transition(model, host, Turn::kGaveWay);
+  } else if (is_empty) {
     // While guests wait, only a fresh plan can tell where they may go.
     if (job.status->waiting_guests == 0) end_empty_soak(model, job, host);
   } else if (!host.watch.awaits_speed_test || job.record->view().part_is_through()) {

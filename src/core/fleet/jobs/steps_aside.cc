@@ -6,6 +6,16 @@
 
 namespace ferry::fleet {
 
+void record_step(Model& model, const Job& job, const Vm& vm, PlannedStep step) {
+  records::StepAside& record = model.edit(vm).step_aside = {};
+  model.save(vm);
+  if (step.destination == nullptr) return;
+  record.set_job(std::string(job.id));
+  record.set_generation(vm.status->recorded.generation);
+  record.set_destination(step.destination->name());
+  record.set_has_begun(step.starts);
+}
+
 void keep_plan(Model& model, const Job& job, const std::map<const Vm*, PlannedStep>& steps) {
   const bool starts = std::ranges::any_of(steps | std::views::values, &PlannedStep::starts);
   if (!starts && !jobs_owing_steps(model).contains(job.id)) return;
@@ -13,13 +23,7 @@ void keep_plan(Model& model, const Job& job, const std::map<const Vm*, PlannedSt
     const auto found = steps.find(&vm);
     const PlannedStep step = found == steps.end() ? PlannedStep() : found->second;
     if (step.destination == owed_step(model, job, vm) && !step.starts) continue;
-    records::StepAside& record = model.edit(vm).step_aside = {};
-    model.save(vm);
-    if (step.destination == nullptr) continue;
-    record.set_job(std::string(job.id));
-    record.set_generation(vm.status->recorded.generation);
-    record.set_destination(step.destination->name());
-    record.set_has_begun(step.starts);
+    record_step(model, job, vm, step);
   }
 }
 

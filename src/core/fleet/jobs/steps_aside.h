@@ -24,5 +24,6 @@ bool has_stepped_aside(const Job& job, const Vm& vm);
 
 // Whether a step of this evacuation is over or was given up, and a host has yet to free its room.
 bool awaits_freed_room(const Model& model, const Job& job);
+void record_step(Model& model, const Job& job, const Vm& vm, PlannedStep step);
 
 }  // namespace ferry::fleet

@@ -66,19 +66,13 @@ bool is_idle(const Model& model, const Job& job) {
     const bool is_cut = !move->source->status->reachable || !move->destination->status->reachable;
     return model.job_of(*move) == &job && (job.request().max_in_flight() > 0 || !is_cut);
   };
-  return std::ranges::any_of(job.status->hosts, is_out_of_reach) &&
+  return (job.watch.awaits_place || std::ranges::any_of(job.status->hosts, is_out_of_reach)) &&
          std::ranges::none_of(job.status->hosts, needs_turn) &&
          std::ranges::none_of(model.totals->in_flight, takes_share);
 }
 
 void pass_idle_turn(Model& model, const Job& job) {
-  const auto awaits_turn = [](const api::Job& part) {
-    return !is_through(part) && (!part.after_cell().empty() || part.turn_has_passed());
-  };
-  if (!job.record->takes_turns() || !is_idle(model, job) ||
-      std::ranges::none_of(job.watch.other_parts | std::views::values, awaits_turn)) {
-    return;
-  }
+  if (!is_turn_awaited(job) || !is_idle(model, job)) return;
   model.edit(job).mutable_view()->set_turn_has_passed(true);
   uint32_t& own = job.watch.idle_turns;
   for (const auto& [cell, part] : job.watch.other_parts) own = std::max(own, part.idle_turns());
@@ -98,6 +92,15 @@ bool has_news(const Model& model, const Job& job) {
 }
 
 bool has_had_its_turn(const api::Job& part) { return is_through(part) || part.turn_has_passed(); }
+
+bool is_turn_awaited(const Job& job) {
+  const auto awaits_turn = [](const api::Job& part) {
+    return !is_through(part) && (!part.after_cell().empty() || part.turn_has_passed());
+  };
+  return job.record->takes_turns() &&
+         (!job.watch.news_at ||
+          std::ranges::any_of(job.watch.other_parts | std::views::values, awaits_turn));
+}
 
 void take_turns(Model& model, const Job& job) {
   pass_idle_turn(model, job);

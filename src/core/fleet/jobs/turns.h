@@ -12,6 +12,8 @@ namespace ferry::fleet {
 bool needs_news(const Model& model, const Job& job);
 bool has_news(const Model& model, const Job& job);
 bool has_had_its_turn(const api::Job& part);
+// Whether another cell may take over this one's share of the ceilings.
+bool is_turn_awaited(const Job& job);
 
 void take_turns(Model& model, const Job& job);
 

@@ -87,6 +87,7 @@ struct Layout {
     bool is_slow_source = false;  // as such a test has shown
     double best_mbit = 0;         // of its moves in its roll; 0 if none was measured
     bool has_sent = false;        // in its roll
+    Label untried_kind = 0;       // its hardware, if its roll has yet to see a canary of that pass
   };
 
   // A guest that a job has yet to move.
@@ -112,6 +113,8 @@ struct Layout {
     Index owed_step = kNone;     // where a plan for that, which has begun, has yet to send it
     bool is_at_rest = false;     // it executes nothing, so it can't try a patch
     bool keeps_failing = false;  // its moves do, as when they are vetoed
+    uint64_t id = 0;
+    bool awaits_its_step = false;  // of its job's course (course.h)
 
     Risk risk_at(Index other) const {
       const auto found = std::ranges::find(tried, other, &std::pair<Index, Risk>::first);

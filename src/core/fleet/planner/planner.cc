@@ -131,6 +131,7 @@ class Planner {
     if (!layout_.hosts[guest.host].steady) return Wait::kSourceUnsteady;
     if (guest.under_notice) return Wait::kNotice;
     if (!layout_.is_due(guest)) return Wait::kHostsTurn;
+    if (guest.awaits_its_step) return Wait::kRoomBeingMade;
     if (!guest.movable) return Wait::kGuestBusy;
     // Or it might take a hole that is only half dug, and is meant for another guest.
     if ((makes_room_[guest.job] || layout_.jobs[guest.job].awaits_freed_room) &&
@@ -151,9 +152,12 @@ class Planner {
       queues_[guest.host].push_back(index);
       backlog_[guest.host] += guest.pages;
     }
+    // Or a guest that could go to a canary would take the only room of one that can't.
+    const bool has_canary = std::ranges::any_of(layout_.hosts, &Layout::Host::is_canary);
     for (std::vector<Index>& queue : queues_) {
       std::ranges::stable_sort(queue, std::greater<>(), [&](Index index) {
-        return std::pair(layout_.guests[index].priority, layout_.guests[index].pages);
+        const Guest& guest = layout_.guests[index];
+        return std::tuple(guest.priority, has_canary && guest.avoids_canaries, guest.pages);
       });
     }
   }

@@ -55,7 +55,8 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
   Spread spread(layout);
   for (const TrialHost& canary : canaries) {
     const auto avoids = [&](const Guest* guest) {
-      return guest->is_at_rest || (guest->avoids_canaries && layout.hosts[canary.host].is_canary);
+      return guest->is_at_rest || guest->awaits_its_step ||
+             (guest->avoids_canaries && layout.hosts[canary.host].is_canary);
     };
     const auto suits = [&](const Guest* guest) {
       return guest->pages <= canary.memory_pages &&
@@ -120,6 +121,7 @@ bool plan_yardstick(Layout& layout, Index job, uint64_t pages,
         continue;
       }
       guest->destination = index;
+      guest->awaits_its_step = false;
       return true;
     }
   }

@@ -36,7 +36,7 @@ void add_job_concerns(const Model& model, api::CellStatus& status);
 double window_left_s(const Model& model, const Job& job);
 // Whether its longest patch so far, in any cell, would outlast its window if it began now. Until
 // one has been timed, that goes by the patch deadline.
-bool lacks_time_to_patch(const Model& model, const Job& job);
+bool lacks_time_to_patch(const Model& model, const Job& job, double after_s = 0);
 uint32_t longest_allowed_patch_s(const Job& job);
 std::string why_no_first_patch(const Job& job);
 // How far a host that has gone down for its patch has come.

@@ -1,0 +1,107 @@
+#include "core/fleet/planner/course.h"
+
+#include "core/fleet/planner/packing.h"
+#include "core/fleet/planner/rehearsal.h"
+
+namespace ferry::fleet {
+
+using Guest = Layout::Guest;
+using Stage = Layout::Host::Stage;
+using Step = Course::Step;
+
+std::optional<Course> chart_course(Layout at_rest, Index job) {
+  const auto rest = std::ranges::stable_partition(at_rest.guests, [&](const Guest& guest) {
+    const Layout::Host& host = at_rest.hosts[guest.host];
+    return host.job == job && host.stage != Stage::kSettled;
+  });
+  std::vector<uint64_t> ids(at_rest.guests.size());
+  std::ranges::transform(at_rest.guests, ids.begin(), &Guest::id);
+  const std::vector<Guest> bystanders(rest.begin(), rest.end());
+  at_rest.guests.erase(rest.begin(), rest.end());
+  const Rehearsal rehearsal = rehearse(at_rest, job, bystanders);
+  if (!rehearsal.unplaced.empty()) return std::nullopt;
+
+  Course course{.hosts = at_rest.hosts.size()};
+  auto turn = rehearsal.turns.begin();
+  for (size_t done = 0;; ++done) {
+    for (; turn != rehearsal.turns.end() && turn->after_moves == done; ++turn) {
+      course.steps.push_back({turn->is_patched ? Step::kPatch : Step::kGiveBack, turn->host});
+    }
+    if (done == rehearsal.moves.size()) return course;
+    const Rehearsal::Move& move = rehearsal.moves[done];
+    course.steps.push_back({Step::kMove, move.destination, ids[move.guest], move.steps_aside});
+  }
+}
+
+void add_starts(Layout& at_rest, const Layout& layout, const Moves& moves, bool make_room) {
+  for (Index index = 0; index < layout.guests.size(); ++index) {
+    const auto start = std::ranges::find(moves.starts, index, &Moves::Start::guest);
+    if (start == moves.starts.end() && !make_room) continue;
+    const auto guest = std::ranges::find(at_rest.guests, layout.guests[index].id, &Guest::id);
+    if (guest == at_rest.guests.end()) continue;
+    guest->owed_step = start == moves.starts.end() ? layout.guests[index].destination : kNone;
+    if (start == moves.starts.end()) continue;
+    guest->may_step_aside &= !make_room;
+    carry(at_rest, *guest, start->destination);
+  }
+}
+
+Wave follow_with_hosts(Course& course, const Layout& layout, Index job) {
+  Wave wave;
+  std::vector<uint32_t> allowed = layout.jobs[job].hosts_to_begin;
+  for (; !course.steps.empty() && wave.give_back == kNone; course.steps.pop_front()) {
+    const Step& step = course.steps.front();
+    const Layout::Host& host = layout.hosts[step.host];
+    if (step.kind == Step::kMove) {
+      const auto guest = std::ranges::find(layout.guests, step.guest, &Guest::id);
+      wave.awaits_canary = host.is_canary && guest != layout.guests.end() && guest->avoids_canaries;
+      break;
+    }
+    if (step.kind == Step::kGiveBack && host.stage == Stage::kEmptying) wave.give_back = step.host;
+    if (step.kind != Step::kPatch || host.stage != Stage::kWaiting) continue;
+    if (host.hardware < allowed.size() && allowed[host.hardware]-- == 0) break;
+    wave.begin.push_back(step.host);
+  }
+  return wave;
+}
+
+// The steps that are named together may start in any order, so none counts on another's room, and
+// only one changes a spread.
+std::vector<Index> follow_with_guests(const Course& course, Layout& layout,
+                                      std::span<const Guest> bystanders) {
+  for (Guest& guest : layout.guests) guest.awaits_its_step = true;
+  layout.guests.reserve(layout.guests.size() + bystanders.size());  // a Packing points to them
+  Packing packing(layout);
+  std::vector<Index> joined;
+  std::vector<Label> labels;
+  for (const Step& step : course.steps) {
+    if (step.kind != Step::kMove || !layout.hosts[step.host].open) break;
+    auto guest = std::ranges::find(layout.guests, step.guest, &Guest::id);
+    if (guest == layout.guests.end()) {
+      const auto bystander = std::ranges::find(bystanders, step.guest, &Guest::id);
+      if (bystander == bystanders.end() || packing.mark() > 0) break;
+      joined.push_back(bystander - bystanders.begin());
+      guest = layout.guests.insert(guest, *bystander);
+      guest->awaits_its_step = true;
+    }
+    if (!guest->awaits_its_step || !packing.fits(*guest, step.host) ||
+        contains(labels, guest->label)) {
+      break;
+    }
+    if (guest->label) labels.push_back(guest->label);
+    packing.place(*guest, step.host);
+    guest->destination = step.host;
+    guest->awaits_its_step = false;
+  }
+  return joined;
+}
+
+std::optional<Step> take_step(Course& course, const Guest& guest, Index destination) {
+  const auto found = std::ranges::find(course.steps, guest.id, &Step::guest);
+  if (found == course.steps.end() || found->host != destination) return std::nullopt;
+  const Step step = *found;
+  course.steps.erase(found);
+  return step;
+}
+
+}  // namespace ferry::fleet

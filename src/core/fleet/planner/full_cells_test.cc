@@ -1,0 +1,113 @@
+// A job whose rehearsal fits must complete if nothing goes wrong, however full its cell is.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include "core/fleet/testing/rig.h"
+
+namespace ferry::fleet::testing::full_cells {
+namespace {
+
+constexpr uint32_t kUnitMib = 64;
+constexpr uint32_t kHostUnits = 16;
+
+class FullCell {
+ public:
+  explicit FullCell(uint64_t seed)
+      : dice_(seed), rig_(one_of({2, 3}), 2, kHostUnits * kUnitMib, {}, seed) {
+    api::Rules rules;
+    google::protobuf::TextFormat::ParseFromString(
+        R"(policies { name: 'db' selector: 'tier=db' keep_spread: true }
+           policies { name: 'prod' selector: 'tier=prod' never_canary: true })",
+        &rules);
+    rig_.cell->set_rules(rules);
+    for (auto& [name, host] : rig_.hosts.hosts) {
+      host.self.add_labels(one_of({"disk=ssd", "disk=ssd", "disk=hdd"}));
+      host.self.add_labels(dice_() % 4 == 0 ? "hardware=b" : "hardware=a");
+      names_.push_back(name);
+      story_ += fmt::format("{} {}\n", name, fmt::join(host.self.labels(), " "));
+    }
+    rig_.run(1s);
+  }
+
+  // Returns what went wrong, if anything.
+  std::string run_job() {
+    std::string request = fmt::format(
+        "kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 1 soak_s: {} "
+        "max_hosts_down: {}",
+        one_of({1, 10}), one_of({1, 2}));
+    const size_t evacuated = one_of({0, 0, 0, 0, 1, 2});
+    if (evacuated > 0) request.clear();
+    for (size_t index = 0; index < evacuated; ++index) {
+      request += fmt::format("hosts: '{}' ", names_[index * one_of({1, 2})]);
+    }
+    fill(kHostUnits * std::max<size_t>(evacuated, 1) + one_of({0, 2, 6}));
+    api::Plan plan;
+    while (!(plan = rig_.submit(request + " dry_run: true").plan()).fits()) {
+      rig_.command("delete_vm: '" + guests_.back() + "'");
+      guests_.pop_back();
+      rig_.run(2s);
+    }
+    for (const std::string& name : guests_) story_ += name + "@" + rig_.vm(name).host() + " ";
+    for (const api::Plan::Move& move : plan.moves()) {
+      story_ += fmt::format("\nplanned {} {} {}", move.vm(), move.source(), move.destination());
+    }
+    rig_.events.clear();
+    rig_.submit(request);
+    if (rig_.finish().state() == api::Job::completed) return "";
+    for (const api::Event& event : rig_.events) {
+      if (event.state() == "queued" || event.state() == "draining" || event.kind() == "job") {
+        story_ += "\n" + event.message();
+      }
+    }
+    return request + "\n" + story_ + "\n" + rig_.job().reason();
+  }
+
+ private:
+  template <typename Value>
+  Value one_of(std::initializer_list<Value> values) {
+    return values.begin()[dice_() % values.size()];
+  }
+
+  void fill(size_t spare_units) {
+    size_t free_units = kHostUnits * names_.size();
+    const bool is_plain = dice_() % 10 < 4;
+    for (int index = 0; index < 200; ++index) {
+      const size_t units = one_of({1, 2, 2, 3, 4, 4, 6, 8, 8, 12});
+      const std::string tier =
+          is_plain ? "web" : one_of({"web", "web", "ssd", "db", "pair", "prod"});
+      const std::string group = tier == "db" || tier == "pair" ? tier + one_of({"0", "1"}) : "";
+      const std::string name = fmt::format("v{}-{}-{}", index, units, group.empty() ? tier : group);
+      if (free_units < spare_units + units) continue;
+      const api::Reply reply = rig_.command(fmt::format(
+          "create_vm {{ id: '{}' host: '{}' memory_mib: {} labels: 'tier={}' host_selector: '{}' "
+          "anti_affinity: '{}' }}",
+          name, names_[dice_() % names_.size()], units * kUnitMib, tier,
+          tier == "ssd" ? "disk=ssd" : "", group));
+      if (!reply.has_vm()) continue;
+      guests_.push_back(name);
+      free_units -= units;
+    }
+    rig_.run(2s);
+  }
+
+  std::mt19937_64 dice_;
+  Rig rig_;
+  std::vector<std::string> names_;
+  std::vector<std::string> guests_;
+  std::string story_;
+};
+
+TEST(FullCells, AJobWhoseRehearsalFitsCompletes) {
+  // With --gtest_repeat, each run takes the next seeds.
+  constexpr uint64_t kSeeds = 200;
+  static uint64_t runs = 0;
+  const uint64_t first = kSeeds * runs++;
+  for (uint64_t seed = first; seed < first + kSeeds; ++seed) {
+    const std::string story = FullCell(seed).run_job();
+    EXPECT_TRUE(story.empty()) << "seed " << seed << ": " << story;
+  }
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing::full_cells
