@@ -111,6 +111,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [control-plane-scale](control-plane-scale.md) | getting the controllers to 6,000 hosts | `738cfb8` |
 | [smaller-house](smaller-house.md) | which mechanisms outside the core were removed, and which were kept | argued |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes of 0.3 cost the main job | `14e2698` and `a0e2bb1` |
+| [unreadable-files](unreadable-files.md) | what each reader does with a file that it can't read |  |
 | [cost-of-0.4s-fixes](cost-of-0.4s-fixes.md) | what the fixes of 0.4 cost the main job | `3884011` and `82a0c24` |
 | [size-and-speed-against-0.3](size-and-speed-against-0.3.md) | what digests, whole handovers and the new page path gain and cost together, and which targets they miss | `3884011` |
 | [real-vm-suspicions](real-vm-suspicions.md) | how each suspicion about real VMs ended | |

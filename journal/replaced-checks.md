@@ -410,3 +410,31 @@ It accepted the changes to ledger_test.cc, the fuzzer `forwarding` and pages.tes
 `test_a_move_that_has_begun_fails_after_a_revert` failed once at `ff29fdf`: the source refused its last move before any offer. A look that falls inside a revert finds an obstacle, which is reported until the next look.
 That showed in 2 of 36 probes, for 0.6 and 0.7 s. The test ordered its move at once, as no leader would. It and its twin now wait for the VM to be movable.
 An independent check, by a model, found the test wrong, and a first draft too lenient, since that waited for up to 180 s. The limit is now a leader's own 5 s, as it proposed.
+
+## The next fixes after 0.4
+An independent check, by a model, read the changes to old tests since `356897d`. It ran nothing.
+
+These are **weaker or narrower**, and each is still to be made good:
+- `restore_erases_a_reported_loss` now waits up to 10 s for the host to have noted the death before the store is lost. Nobody declared that, and it applies to the three old forms too, which were not wrong. It skips the moment in which a guest is shown as `lost` and only the store knows. The old forms should not wait. `leaving` needs a form that loses the store before the host is told, as an expected failure if need be.
+- The audit's `patches_are_safe_and_come_once` was wrong to forbid a second patch after a `retry`. But any retry that was not refused now excuses one, even an unanswered one, and the audit retries every host that a roll calls failed. So a roll that fails a sound host and patches it again now passes. The excuse should also need a fault or a failed command on that host since its last run.
+- `full_memory_folder_is_blamed_on_the_disks` demands the true reason and a whole store, which is stricter. But it watched for "disks are gone" for 40 s, and now stops as soon as the tmpfs is named, even by one member while the others go on. It should write until the majority is lost, and watch for the whole 40 s.
+- `test_a_controller_never_takes_one_members_word` follows P128 on purpose. But the old test also saw a working leader give up its cell for want of a second word, and lead again without a restart. The new one should cut a leader off from two members, and then heal the cut.
+- `Forecast.CellsThatShareABudgetStillWaitForTheCanary` now has three canaries, since cells wait for more proofs on purpose. No test of the forecast has a budget with the default canary, or counts the added rounds. The old scene should come back with its new figure.
+- P140 now covers the disks and backups of 0.4, but its tests still run only 0.3.
+
+These were accepted:
+- `test_it_is_lost_and_gets_no_zeros_if_its_old_qemu_and_its_keeper_die_while_it_is_split` has the same assertions. Its old scene is `enrolled_vm_dies_with_its_old_qemu`, where the VM must now survive. test_enrolled_disks.py kills every keeper, as there are now several.
+- `Rolls.ARollGoesNoWiderThanItsWindowNeeds` and `election_shortens_the_longest_patch` give a patch deadline that fits their window, as the stricter P62 demands. Their windows and assertions are the same, and the old bug would still fail the second. That one now has 5 s, not 10, to begin its first patch.
+- `Losses.AHostThatFailsForOneStaysClosedThoughTheRollToleratesIt` waits 1 s before the kill. It counted on the source having freed the guest's image, which depended on the seed. Its seed and assertions are the same.
+- `test_a_host_boots_with_the_outcome_of_an_earlier_guest_of_that_name` expects its host to be cordoned, on purpose, and uncordons it. The old outcome still arrives while the new guest is split.
+- `hung_process_blocks_a_restarted_destination` gives the guest 30 s to run on, not 60. `restarted_libvirtd_kills_an_enrolled_vm` also sees a death after which libvirt forgot the domain. Both are stricter.
+- The rule of P30 excuses only some of the power cuts that it did, and nothing new. P128 lost its exception.
+- The lab's agents, and one agent.toml in test_real_vm_hosts.py, allow `root-qemu`, since a sandbox has no other user. `missing_guard_fails_open root` tests the default.
+- The model hosts say that they restart VMs, as a real agent does. `vm_started_again_on_an_older_agent` covers one that does not.
+- tests/stock's enrolment waited for a wrong guess that a sound VM may be rebooting, and now forbids it. Its new step `nest` gives a guest `svm`.
+- `canary_is_discarded_as_its_guest_arrives`, `roll_with_to_hosts_never_soaks`, `rehearsal_ignores_the_canary`, test_bad_patches.py and the reproducers' `boot` leave out a key that they sent empty, which the API now refuses. Their scenes are the same.
+- host_keys_test.cc sets the revoked key directly, since another class now reads the file. The fixtures of outbox_test.cc and cell_records_test.cc changed, and no check did.
+- These only gained checks or forms, and the old ones are as they were: `NewStores.LeaveClosedAHostThatNoLeaderReachedInItsBoot`, test_package.py, `failed_flush_outlasts_its_source`, `host_without_landlock_draws_every_guest`, `panic_at_the_stop_is_hidden`, `reload_clears_a_failing_webhook`, `safe_answer_of_the_boot_before`, `restored_roll_blames_a_planned_reboot` and `rebooted_host_forgets_its_cordon`.
+- `HostRecords.ARecordFromMidRollComesBackWhole` has more fields.
+
+Three later changes have not been checked: the scene of `returning_controller_clears_a_loss`, and the commits "Let a backup that wins the race stand for an enrolled VM's long job" and "Let a learner that lacks memory try again soon".

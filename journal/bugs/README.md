@@ -3,15 +3,19 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (6)
+## Open (10)
 | | |
 | --- | --- |
-| [jobs-restore-forgets-an-untried-canary](jobs-restore-forgets-an-untried-canary.md) | after a restore, nobody knew whether a host's patch had been proven |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
+| [libvirt-plan-misses-a-namesake](libvirt-plan-misses-a-namesake.md) | a plan counts on a host whose old definition refuses a VM |
+| [libvirt-ram-keeper-ends-too-soon](libvirt-ram-keeper-ends-too-soon.md) | the keeper of an enrolled VM's RAM ends at a declaration, and is not replaced |
+| [libvirt-resized-vm-restarts-outside-ferry](libvirt-resized-vm-restarts-outside-ferry.md) | a resized VM with a snapshot runs outside Ferry after a quick destroy and start |
+| [libvirt-source-called-dead-can-never-be-emptied](libvirt-source-called-dead-can-never-be-emptied.md) | a source that was wrongly called dead after a failed flush keeps its image |
 | [host-without-landlock-draws-every-guest](memory-host-without-landlock-draws-every-guest.md) | a host that can start no model guest is chosen for each new one |
 | [hung-data-disk-refuses-every-guest](memory-hung-data-disk-refuses-every-guest.md) | while the disk above a host's data folder hangs, no model guest can move there |
 | [other-program-takes-a-sparse-guests-room](memory-other-program-takes-a-sparse-guests-room.md) | a partly touched guest's reservation is not safe from other programs |
+| [vms-bare-qemus-size-is-misread](vms-bare-qemus-size-is-misread.md) | the size of a bare QEMU with a DIMM, or with no `-m`, is misread |
 
 ## Partly fixed (7)
 | | |
@@ -24,7 +28,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (536)
+## Fixed (596)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -113,6 +117,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [S6](S06-wrong-stall.md) | the reported stall was wrong |
 | [V1](V01-adopt-damages-the-vm.md) | `ferry vm adopt` damaged the VM, and exited with 0 |
 | [V2](V02-flush-inside-the-stop.md) | a VM on slow storage froze for seconds in its move |
+| [failed-probe-wipes-a-hypervisors-facts](agent-failed-probe-wipes-a-hypervisors-facts.md) | a host forgot that it can't move VMs in hybrid mode |
+| [host-without-landlock-draws-every-guest](agent-host-without-landlock-draws-every-guest.md) | new model guests all went to the host that could start none |
+| [hung-data-disk-refuses-every-guest](agent-hung-data-disk-refuses-every-guest.md) | a host whose data disk hung could start no program |
 | [hung-disk-silences-a-host](agent-hung-disk-silences-a-host.md) | a host fell silent when it had to start a program from a disk that hung |
 | [no-landlock-fails-open](agent-no-landlock-fails-open.md) | on a kernel without Landlock, model guests ran unconfined |
 | [alarm-outlives-its-member](alarm-outlives-its-member.md) | once a member of a full store had restarted, nothing could lift the alarm |
@@ -132,6 +139,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-list-hides-an-unheard-hosts-guests](api-list-hides-an-unheard-hosts-guests.md) | after a restore, lists lacked an unheard host's guests without a word |
 | [api-list-leaves-out-an-unheard-host](api-list-leaves-out-an-unheard-host.md) | `GET /v1/hosts?selector=` said nothing of a host whose labels were not known |
 | [api-list-shows-an-old-safe](api-list-shows-an-old-safe.md) | a list called a host safe to reboot that was already rebooting |
+| [api-long-reads-of-events-hold-it-up](api-long-reads-of-events-hold-it-up.md) | a viewer's long reads of the events held up every other request |
 | [api-older-leader-overlooks-a-uid](api-older-leader-overlooks-a-uid.md) | a leader of 0.4.0 overlooked the uid of a VM that was to start again |
 | [api-one-key-starts-two-jobs](api-one-key-starts-two-jobs.md) | two requests with one key both started |
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
@@ -149,9 +157,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
 | [cells-forget-a-job-one-by-one](cells-forget-a-job-one-by-one.md) | an old job changed, or got 404, as its cells forgot it |
 | [cells-host-heard-before-its-record](cells-host-heard-before-its-record.md) | a host that changed its cell could be heard before its record was taken over |
+| [cells-merged-cell-leaves-half-a-write](cells-merged-cell-leaves-half-a-write.md) | a cell that was merged away could leave half of a decision to its heir |
 | [cells-merged-cell-loses-a-cordon](cells-merged-cell-loses-a-cordon.md) | a cordon was lost if it was given while its cell was being merged into another |
 | [cells-old-death-returns](cells-old-death-returns.md) | a host that was given back to a cell got its old death back, and its running guest was called lost |
 | [cells-old-verdict-returns](cells-old-verdict-returns.md) | a slip in one controller's hosts file brought back a loss that had been retracted |
+| [cells-opposite-orders-go-by-clocks](cells-opposite-orders-go-by-clocks.md) | an uncordon could undo a later cordon that another cell had taken |
 | [cells-orders-stay-behind](cells-orders-stay-behind.md) | what an operator had confirmed was lost when a host changed its cell |
 | [cells-restored-guest-is-listed-twice](cells-restored-guest-is-listed-twice.md) | after a restore, a running guest was also listed as presumed lost, in another cell |
 | [cells-restored-move-leaves-a-ghost](cells-restored-move-leaves-a-ghost.md) | a backup from mid-move lists a host and a guest twice, if that host has since changed its cell |
@@ -199,6 +209,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [deleted-guest-not-judged-after-resync](deleted-guest-not-judged-after-resync.md) | a leader went on seeking a deleted guest after its last host was heard |
 | [deploy-attach-volumes-gives-two-disks-one-path](deploy-attach-volumes-gives-two-disks-one-path.md) | the example `attach-volumes` could give two disks one path |
 | [deploy-check-host-fails-a-sound-host](deploy-check-host-fails-a-sound-host.md) | the example `check-host` failed a sound host |
+| [deploy-grafana-shows-the-unknown-as-zero](deploy-grafana-shows-the-unknown-as-zero.md) | Grafana's dashboard showed 0 for what it did not know |
 | [deploy-patch-host-succeeds-without-its-mirror](deploy-patch-host-succeeds-without-its-mirror.md) | the example `patch-host` succeeded with nothing upgraded |
 | [deploy-patch-host-upgrades-a-host-that-has-a-vm](deploy-patch-host-upgrades-a-host-that-has-a-vm.md) | the example `patch-host` upgraded a host on which a VM had started |
 | [deploy-repeated-start-runs-outside-ferry](deploy-repeated-start-runs-outside-ferry.md) | a VM that was defined again while its enrolment waited ran outside Ferry |
@@ -207,12 +218,15 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [election-late-heartbeat](election-late-heartbeat.md) | a late heartbeat let two controllers answer as the leader of one cell |
 | [enrolment-needs-room-twice](enrolment-needs-room-twice.md) | a domain could not be enrolled where it ran unless the host had room for a second copy |
 | [events-abort-has-no-migration](events-abort-has-no-migration.md) | a move's events did not say who aborted it |
+| [events-cordoned-host-is-patched-twice](events-cordoned-host-is-patched-twice.md) | a cordoned host went from `cordoned` back to `patching` |
 | [events-election-announces-a-second-handover](events-election-announces-a-second-handover.md) | an election announced a handover that was long over |
 | [events-host-changes-unannounced-in-an-election](events-host-changes-unannounced-in-an-election.md) | no event said that a host had returned during an election |
 | [events-job-completes-too-soon](events-job-completes-too-soon.md) | a job was announced as completed when one of its cells was done |
 | [events-lack-a-confirmed-request](events-lack-a-confirmed-request.md) | one controller's events lacked what another had shown |
 | [events-moves-push-out-the-audit-trail](events-moves-push-out-the-audit-trail.md) | a large roll pushed out the entry of who began it, and fewer events were kept than asked |
+| [events-old-leader-has-the-last-word](events-old-leader-has-the-last-word.md) | a move's last event was `preparing`, after `aborted` |
 | [events-verified-guest-is-deleted-twice](events-verified-guest-is-deleted-twice.md) | a guest that had been verified got two `deleted` events |
+| [files-unreadable-counts-as-absent](files-unreadable-counts-as-absent.md) | four more places took an unreadable file for an absent one, or did not sync |
 | [fleet-gauge-safe-in-mid-patch](fleet-gauge-safe-in-mid-patch.md) | an agent's gauge called its host safe to reboot while its patch command ran |
 | [fleet-requests-forgotten](fleet-requests-forgotten.md) | a verification, its result, and the settlement of a conflict were undone by an election |
 | [flipped-tag-empties-a-record](flipped-tag-empties-a-record.md) | one flipped bit got round a record's seal |
@@ -226,7 +240,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [guest-second-run-of-a-dead-guest](guest-second-run-of-a-dead-guest.md) | a guest that had run twice was never said to have, if it died before its source was heard |
 | [guest-second-run-untold](guest-second-run-untold.md) | a guest ran on both hosts, and its move stayed `completed` |
 | [guest-shortage-frees-an-image](guest-shortage-frees-an-image.md) | an agent that was short of descriptors or memory for a moment freed an image that a split guest needed |
+| [abort-gives-a-guest-back-to-a-dead-process](handover-abort-gives-a-guest-back-to-a-dead-process.md) | an abort lost a guest whose image had outlived its process |
+| [guest-that-hung-as-its-move-ended-never-runs](handover-guest-that-hung-as-its-move-ended-never-runs.md) | a guest waited for ever for pages that had arrived |
 | [hung-load-with-a-dead-source-never-ends](handover-hung-load-with-a-dead-source-never-ends.md) | no request could end the move of a guest that hung as it loaded |
+| [restart-refuses-a-whole-guest-under-yama](handover-restart-refuses-a-whole-guest-under-yama.md) | a guest that had arrived whole was given back to a dead source |
+| [restart-stops-a-precopy-until-it-is-reserved](handover-restart-stops-a-precopy-until-it-is-reserved.md) | a pre-copy resumed only when all of its memory had been reserved |
 | [whole-guest-is-given-back-to-a-dead-process](handover-whole-guest-is-given-back-to-a-dead-process.md) | a slow guest was refused though its source could not run it |
 | [whole-guest-is-given-back-to-a-dead-source](handover-whole-guest-is-given-back-to-a-dead-source.md) | a guest that had every page was refused, and so lost |
 | [health-reads-sentences](health-reads-sentences.md) | a roll judged a host by the first words of a failed move's reason |
@@ -236,6 +254,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [hosts-probe-says-off-and-on](hosts-probe-says-off-and-on.md) | a power probe that printed `off` and then `on` had its host called dead |
 | [hosts-reboot-forgets-a-cordon](hosts-reboot-forgets-a-cordon.md) | a host that rebooted while the store was down forgot its cordon |
 | [hosts-restore-forgets-a-cordon](hosts-restore-forgets-a-cordon.md) | a confirmed cordon was lost in a restore |
+| [hosts-restore-forgets-a-missed-word](hosts-restore-forgets-a-missed-word.md) | a cordon or a label that its host was away for went with the store |
 | [hosts-safe-in-mid-patch](hosts-safe-in-mid-patch.md) | a host was called safe to reboot while its patch command ran |
 | [hosts-safe-without-its-mark](hosts-safe-without-its-mark.md) | a host was called safe to reboot, and booted open |
 | [hosts-unknown-domain-is-safe](hosts-unknown-domain-is-safe.md) | a host that ran a domain unknown to Ferry was safe to reboot, and was patched first |
@@ -266,6 +285,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-halt-in-one-cell](jobs-halt-in-one-cell.md) | a halted roll went on patching in its other cells |
 | [jobs-halted-roll-offers-hosts](jobs-halted-roll-offers-hosts.md) | a halted roll went on offering hosts for its patch |
 | [jobs-handover-after-the-window](jobs-handover-after-the-window.md) | a guest was handed over, and a patch ran, after the job's window had closed |
+| [jobs-held-roll-keeps-a-budget-from-a-rescue](jobs-held-roll-keeps-a-budget-from-a-rescue.md) | an urgent evacuation waited for a held roll |
 | [jobs-hold-from-another-cell](jobs-hold-from-another-cell.md) | a roll flashed a patch that had halted a roll in another cell |
 | [jobs-host-patched-keeps-its-level](jobs-host-patched-keeps-its-level.md) | a host that was marked as patched kept its old level |
 | [jobs-last-look-lets-other-cells-end](jobs-last-look-lets-other-cells-end.md) | a job's other cells ended while one waited for word of a guest |
@@ -273,6 +293,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-leader-without-the-command](jobs-leader-without-the-command.md) | a leader that lacked the patch command opened a host in mid-patch |
 | [jobs-lifted-failure](jobs-lifted-failure.md) | a failure that an operator had lifted closed its host again |
 | [jobs-lost-guest-is-back](jobs-lost-guest-is-back.md) | a job said only "1 guest lost" after that guest had come back |
+| [jobs-move-ignores-a-hosts-new-labels](jobs-move-ignores-a-hosts-new-labels.md) | a guest was handed over to a host that no longer matched its selector |
 | [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
 | [jobs-old-disks-roll-opens-a-host](jobs-old-disks-roll-opens-a-host.md) | a roll that old disks brought back opened a host in a later patch |
 | [jobs-old-health-check](jobs-old-health-check.md) | the health check of an earlier attempt opened a host after its second patch |
@@ -288,7 +309,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-rescue-clears-the-bad-patch](jobs-rescue-clears-the-bad-patch.md) | an urgent evacuation made a host with the bad patch an ordinary destination |
 | [jobs-rescued-host-is-left-out](jobs-rescued-host-is-left-out.md) | a roll completed without a host that an urgent evacuation had taken |
 | [jobs-restart-forgets-a-patch-lock](jobs-restart-forgets-a-patch-lock.md) | a controller that had just started let a host be opened in mid-patch |
+| [jobs-restore-forgets-a-dead-controllers-patch](jobs-restore-forgets-a-dead-controllers-patch.md) | a host could be uncordoned in mid-patch after a restore, while the patch's controller was down |
 | [jobs-restore-forgets-a-patch-lock](jobs-restore-forgets-a-patch-lock.md) | after a restore, a host could be uncordoned while its patch command ran |
+| [jobs-restore-forgets-an-untried-canary](jobs-restore-forgets-an-untried-canary.md) | after a restore, nobody knew whether a host's patch had been proven |
 | [jobs-restore-trusts-a-failed-host](jobs-restore-trusts-a-failed-host.md) | after a restore, a roll sent guests to firmware that had killed one |
 | [jobs-restored-evacuation](jobs-restored-evacuation.md) | an evacuation from a backup completed while one of its hosts ran a guest |
 | [jobs-restored-roll-blames-a-planned-reboot](jobs-restored-roll-blames-a-planned-reboot.md) | a restored roll failed a host for a reboot that an operator had made |
@@ -314,6 +337,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-unlisted-canary](jobs-unlisted-canary.md) | a roll went on if its dead canary was taken out of the hosts file |
 | [jobs-upgrade-tolerates-failures](jobs-upgrade-tolerates-failures.md) | a roll that 0.2 had begun went on past failed patches |
 | [jobs-word-reaches-only-one-cell](jobs-word-reaches-only-one-cell.md) | a job's cells could disagree for ever about a pause or a change |
+| [zeros-make-a-sound-host-seem-slow](jobs-zeros-make-a-sound-host-seem-slow.md) | a guest that was mostly zeros failed a sound canary |
 | [keys-added-controller-gets-a-signing-key](keys-added-controller-gets-a-signing-key.md) | a controller that was added during a rotation could renew a thief |
 | [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
 | [keys-empty-list](keys-empty-list.md) | an empty `revoked.txt` let every revoked key in |
@@ -324,6 +348,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-not-durable](keys-not-durable.md) | `ferry init` and `ferry keys` succeeded before their keys were on the disk |
 | [keys-only-controller-is-replaced](keys-only-controller-is-replaced.md) | a controller that replaced the only one during a rotation got a signing key |
 | [keys-revoked-host-is-still-heard](keys-revoked-host-is-still-heard.md) | a host's reports were believed for up to a second after its key was revoked |
+| [keys-rotation-voids-a-terms-proof](keys-rotation-voids-a-terms-proof.md) | after a rotation and a restore, a cell's only host that had not rebooted was locked out |
 | [keys-withdrawal-reaches-one-controller](keys-withdrawal-reaches-one-controller.md) | a revoked key or a removed token still worked at a controller with an older file |
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-autostart-gaps](libvirt-autostart-gaps.md) | `virsh autostart --disable` is confirmed beside Ferry's undefine or define, and is lost |
@@ -347,6 +372,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
 | [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
 | [libvirt-dry-run-misses-a-namesake](libvirt-dry-run-misses-a-namesake.md) | a dry run counted on a host that would refuse the VM for a namesake |
+| [libvirt-dry-run-misses-sanlock](libvirt-dry-run-misses-sanlock.md) | a dry run counted on a host that refuses VMs under sanlock |
 | [libvirt-dry-run-moves-an-enrolled-vm](libvirt-dry-run-moves-an-enrolled-vm.md) | a dry run fitted an enrolled VM whose every move was aborted |
 | [libvirt-dry-run-plans-an-impossible-move](libvirt-dry-run-plans-an-impossible-move.md) | a dry run planned moves that always failed |
 | [libvirt-dump-in-a-handover](libvirt-dump-in-a-handover.md) | a `virsh dump` that waits out an aborted handover left the VM paused |
@@ -370,6 +396,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-hung-data-disk-strands-a-vm](libvirt-hung-data-disk-strands-a-vm.md) | a real VM could not leave a host whose data disk hung |
 | [libvirt-hung-storage-freezes-the-vm](libvirt-hung-storage-freezes-the-vm.md) | a whole VM stood still while the storage of an idle disk hung |
 | [libvirt-keeper-deletes-a-definition](libvirt-keeper-deletes-a-definition.md) | an enrolled VM lost its definition if its `ferry-qemu` died in a handover while libvirtd was down |
+| [libvirt-keeper-of-reverts](libvirt-keeper-of-reverts.md) | the keeper of reverts let a VM start without an enrolment |
 | [libvirt-killed-vm-shut-itself-down](libvirt-killed-vm-shut-itself-down.md) | a VM that a signal had killed was said to have shut itself down |
 | [libvirt-late-answer-kills-an-enrolled-vm](libvirt-late-answer-kills-an-enrolled-vm.md) | a libvirtd that restarted while QEMU was slow to obey Ferry ended the VM |
 | [libvirt-lease-is-lost](libvirt-lease-is-lost.md) | a lock manager holds no lease for a VM that Ferry has created or moved |
@@ -411,6 +438,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-saved-definition-not-synced](libvirt-saved-definition-not-synced.md) | a domain was undefined before the copy of its definition was on disk |
 | [libvirt-second-reboot](libvirt-second-reboot.md) | a guest that had ignored one `virsh reboot` could be left off by a second |
+| [libvirt-set-of-pins-takes-reserved-cpus](libvirt-set-of-pins-takes-reserved-cpus.md) | an arriving vCPU that was pinned to a set of CPUs landed on reserved ones |
 | [libvirt-setmem-is-undone](libvirt-setmem-is-undone.md) | a suspended VM's second move undid a `virsh setmem` |
 | [libvirt-several-cores-pin-a-vm](libvirt-several-cores-pin-a-vm.md) | a VM with several cores in a socket could not move to QEMU 10.0 |
 | [libvirt-shared-pins](libvirt-shared-pins.md) | a VM that shared its pinned CPUs landed on one that another VM had to itself |
@@ -432,6 +460,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-unguarded-moments](libvirt-unguarded-moments.md) | libvirt confirms a command at a moment at which nothing guards the domain, and the move loses it |
 | [libvirt-unheard-power-off-is-lost](libvirt-unheard-power-off-is-lost.md) | an enrolled VM that powered off while libvirtd was down was called lost |
 | [libvirt-unheard-reboot-pins-a-vm](libvirt-unheard-reboot-pins-a-vm.md) | an enrolled VM that rebooted while libvirtd restarted could never move |
+| [libvirt-unwatched-end-is-a-loss](libvirt-unwatched-end-is-a-loss.md) | an enrolled VM that was shut down while it had no `ferry-qemu` was called lost |
 | [libvirt-valid-domains-are-misread](libvirt-valid-domains-are-misread.md) | domains that libvirt takes were refused, for false reasons |
 | [libvirt-waiting-backup-keeps-a-vm-stopped](libvirt-waiting-backup-keeps-a-vm-stopped.md) | an enrolled VM stayed stopped after an abort for as long as a backup lasted |
 | [libvirt-waiting-command-kills-an-enrolled-vm](libvirt-waiting-command-kills-an-enrolled-vm.md) | a command that waited in a handover ended an enrolled VM's QEMU |
@@ -441,12 +470,15 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [arriving-guest-takes-its-memory-twice](memory-arriving-guest-takes-its-memory-twice.md) | a split guest without huge pages took nearly twice its size |
 | [enrolled-vms-room-is-given-away](memory-enrolled-vms-room-is-given-away.md) | a host gave a guest the memory that a running domain had yet to touch |
 | [moved-guest-grows-and-kills-a-resident](memory-moved-guest-grows-and-kills-a-resident.md) | a host took a guest for whose untouched pages it had no room |
+| [restart-forgets-a-booting-guests-memory](memory-restart-forgets-a-booting-guests-memory.md) | a restarted agent gave away the memory of a guest that was still booting |
 | [scan-skips-a-freed-page-table](memory-scan-skips-a-freed-page-table.md) | on some kernels a hybrid move could miss pages that a balloon had discarded |
+| [second-move-of-a-grown-guest-crawls](memory-second-move-of-a-grown-guest-crawls.md) | a guest that had grown during one move stood nearly still in its next |
 | [sparse-guest-dies-beside-its-own-reservation](memory-sparse-guest-dies-beside-its-own-reservation.md) | a guest died as it arrived, though all its memory was reserved |
 | [unreadable-limits-admit-a-guest](memory-unreadable-limits-admit-a-guest.md) | an agent that could not read its free memory took any guest |
 | [zeros-touched-in-a-precopy-get-no-memory](memory-zeros-touched-in-a-precopy-get-no-memory.md) | a guest died on pages that had been reserved for it |
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [plan-says-that-it-fits](plan-says-that-it-fits.md) | `ferry plan` said "It fits" of rolls that could not be done |
+| [planner-kept-spread-narrows](planner-kept-spread-narrows.md) | a group gathered in one rack although its policy forbade that |
 | [recover-discards-a-newer-disk](recover-discards-a-newer-disk.md) | a recovery dropped confirmed writes that another member's sound disk held |
 | [replaced-member-still-votes](replaced-member-still-votes.md) | a store member that was replaced at another address still counted towards the majority |
 | [restore-deletion-misses-a-presumed-loss](restore-deletion-misses-a-presumed-loss.md) | after a second restore, a deletion was called done while its guest ran |
@@ -456,7 +488,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-bad-patch-is-cleared-without-proof](rolls-bad-patch-is-cleared-without-proof.md) | a bad or untried patch was trusted again with no new evidence |
 | [rolls-canary-is-discarded-as-its-guest-arrives](rolls-canary-is-discarded-as-its-guest-arrives.md) | a late report cost a canary its soak |
 | [rolls-canary-is-proven-by-a-suspended-vm](rolls-canary-is-proven-by-a-suspended-vm.md) | a VM that executed nothing proved a canary |
+| [rolls-canary-of-one-kind-loses-its-place](rolls-canary-of-one-kind-loses-its-place.md) | a second canary was patched if the hosts had kinds of hardware |
 | [rolls-canary-passes-despite-a-restart](rolls-canary-passes-despite-a-restart.md) | a canary passed although its guest had restarted on it |
+| [rolls-cells-await-a-canary-for-ever](rolls-cells-await-a-canary-for-ever.md) | a cell waited for a canary that no other cell would ever pass |
 | [rolls-changed-ceiling-is-exceeded](rolls-changed-ceiling-is-exceeded.md) | a patch began above a ceiling that had been lowered |
 | [rolls-dry-run-fits-a-job-that-cannot-finish](rolls-dry-run-fits-a-job-that-cannot-finish.md) | a dry run fitted a job that then moved nothing |
 | [rolls-election-fails-a-host-of-a-silent-rack](rolls-election-fails-a-host-of-a-silent-rack.md) | a new leader failed a host that was away with its whole rack |
@@ -467,6 +501,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-firmware-that-silences-a-rack-reaches-two](rolls-firmware-that-silences-a-rack-reaches-two.md) | firmware that cut off its rack was given to a second rack |
 | [rolls-first-patch-outlasts-the-window](rolls-first-patch-outlasts-the-window.md) | a roll began its first patch just before its window closed |
 | [rolls-flapping-rack-is-not-set-aside](rolls-flapping-rack-is-not-set-aside.md) | a roll began hosts in a rack that was known to flap |
+| [rolls-guest-moves-to-and-fro](rolls-guest-moves-to-and-fro.md) | a roll moved one guest to and fro beside another roll's canary |
 | [rolls-halt-for-what-the-patch-did-not-do](rolls-halt-for-what-the-patch-did-not-do.md) | a planned reboot, or the last patch's harm, halted a sound roll |
 | [rolls-harm-holds-only-some-rolls](rolls-harm-holds-only-some-rolls.md) | a roll flashed on although its patch had done harm elsewhere |
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
@@ -476,8 +511,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
 | [rolls-one-proof-opens-every-cell](rolls-one-proof-opens-every-cell.md) | one proven host let a host of every cell be patched |
 | [rolls-other-moves-restart-an-empty-canarys-soak](rolls-other-moves-restart-an-empty-canarys-soak.md) | any move in the cell started an empty canary's soak again |
+| [rolls-passed-turn-keeps-its-places](rolls-passed-turn-keeps-its-places.md) | a cell that passed its turn kept the places that the next one needed |
 | [rolls-paused-roll-fails-a-waiting-host](rolls-paused-roll-fails-a-waiting-host.md) | a pause used up a host's patch deadline |
 | [rolls-plan-counts-a-notice-twice](rolls-plan-counts-a-notice-twice.md) | `ferry plan` counted a notice once for each cell |
+| [rolls-rehearsal-ignores-the-canary](rolls-rehearsal-ignores-the-canary.md) | a job passed its rehearsal, and failed half way |
 | [rolls-rescue-frees-a-canarys-place](rolls-rescue-frees-a-canarys-place.md) | an urgent evacuation of a canary let the next host be patched |
 | [rolls-restored-roll-skips-its-soaks](rolls-restored-roll-skips-its-soaks.md) | a restored roll soaked no host that was patched after its backup |
 | [rolls-roll-fails-for-the-room-of-a-discarded-canary](rolls-roll-fails-for-the-room-of-a-discarded-canary.md) | a roll failed for want of room while its first canary stood empty |
@@ -485,10 +522,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-roll-with-to-hosts-never-soaks](rolls-roll-with-to-hosts-never-soaks.md) | a roll patched every host with no soak, if no guest could go to its canary |
 | [rolls-room-is-held-for-a-guest-that-keeps-its-spread](rolls-room-is-held-for-a-guest-that-keeps-its-spread.md) | room was kept for ever for a guest that could not use it |
 | [rolls-room-is-made-on-bad-firmware](rolls-room-is-made-on-bad-firmware.md) | a guest stepped aside to a patch that had killed a guest |
+| [rolls-room-of-another-job](rolls-room-of-another-job.md) | a job misjudged room that another job was using |
 | [rolls-short-switch-outage-halts-a-roll](rolls-short-switch-outage-halts-a-roll.md) | an outage of a switch of about 3 s halted a good roll |
 | [rolls-silent-rack-stops-later-cells](rolls-silent-rack-stops-later-cells.md) | a silent rack kept every later cell from its turn |
 | [rolls-slow-source-is-never-tested](rolls-slow-source-is-never-tested.md) | a sound host failed for a slow source whose guests were all being copied |
 | [rolls-stopped-roll-offers-hosts](rolls-stopped-roll-offers-hosts.md) | a roll that had stopped still called hosts safe to patch |
+| [rolls-turn-passes-while-a-patch-runs](rolls-turn-passes-while-a-patch-runs.md) | a cell passed its turn while a patch command still ran |
 | [rolls-veto-stops-the-making-of-room](rolls-veto-stops-the-making-of-room.md) | a veto or a notice kept a job from making room for other hosts |
 | [rotation-renews-the-thief](rotation-renews-the-thief.md) | the recipe for a stolen signing key gave the thief a new certificate |
 | [short-destination-kills-a-resident](short-destination-kills-a-resident.md) | a move to a host that was short of memory killed its agent again and again, and at times a guest |
@@ -498,6 +537,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [sparse-guest-outgrows-its-room](sparse-guest-outgrows-its-room.md) | a guest on small pages that grew during its pre-copy was handed over without its memory |
 | [stall-forgets-a-stop-across-a-restart](stall-forgets-a-stop-across-a-restart.md) | a stop of 12 s was reported as 10 ms of stall |
 | [stall-of-a-halted-guest-counts-twice](stall-of-a-halted-guest-counts-twice.md) | a move of 21 s showed 33 s of stall |
+| [status-backup-labels-stay](status-backup-labels-stay.md) | a backup's labels stayed on a guest that had moved with newer ones |
 | [status-backup-says-never-started](status-backup-says-never-started.md) | after a restore, a guest that had run and been lost was shown as never started |
 | [status-completed-before-ran-twice](status-completed-before-ran-twice.md) | a move was called completed outright, before its source had been heard |
 | [status-dead-in-a-backup](status-dead-in-a-backup.md) | after a restore, a running guest got 404 if the backup had its host as dead |
@@ -512,6 +552,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-election-gives-a-false-cause](status-election-gives-a-false-cause.md) | a move that an election cut short was called outdated |
 | [status-election-shows-no-pages-missing](status-election-shows-no-pages-missing.md) | a new leader showed a split guest with no page missing |
 | [status-ended-move-denies-its-stall](status-ended-move-denies-its-stall.md) | a stall of 14 s was given as at most 3 ms |
+| [status-first-controller-pages-nothing-of-a-cut-off-cell](status-first-controller-pages-nothing-of-a-cut-off-cell.md) | a guest's loss was not paged while the first controller could not reach its leader |
 | [status-forgotten-shutdown](status-forgotten-shutdown.md) | a VM that had shut down is called lost once the store has gone back |
 | [status-gauge-after-a-failed-patch](status-gauge-after-a-failed-patch.md) | an agent's gauge called its host safe to reboot in the middle of a flash |
 | [status-image-confirms-an-old-loss](status-image-confirms-an-old-loss.md) | after a restore, a running guest was shown as lost because a host had its frozen image |
@@ -519,10 +560,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-labels-after-a-restore](status-labels-after-a-restore.md) | a restore put old labels back on a guest that had moved since |
 | [status-loss-in-a-backup](status-loss-in-a-backup.md) | a restored backup showed a running guest as lost |
 | [status-lost-move-count](status-lost-move-count.md) | a lost move showed no page missing, beside its missing ranges |
+| [status-lost-move-forgets-its-stall](status-lost-move-forgets-its-stall.md) | a move with 7.5 s of stall was shown as lost with none |
 | [status-lost-pages-after-a-restore](status-lost-pages-after-a-restore.md) | a lost move was shown without its missing pages |
 | [status-lost-with-both-halves](status-lost-with-both-halves.md) | a guest stayed lost while both of its hosts reported their halves |
+| [status-member-without-a-vote](status-member-without-a-vote.md) | a store member that stayed a learner raised no concern |
 | [status-new-leader-names-no-silence](status-new-leader-names-no-silence.md) | for a second after a restart nothing needed attention, beside a silent host |
 | [status-new-subject-unannounced](status-new-subject-unannounced.md) | a second lost guest was never paged if the first was deleted at that moment |
+| [status-old-narrowing-raises-a-concern-again](status-old-narrowing-raises-a-concern-again.md) | a move to a named host raised `spread_narrowed` |
 | [status-outage-never-cleared](status-outage-never-cleared.md) | a page about the store was never cleared if its controller restarted |
 | [status-patching-with-guests](status-patching-with-guests.md) | after a restore, a host with guests was listed as patching |
 | [status-pause-clears-a-silence](status-pause-clears-a-silence.md) | a silent host was announced as cleared when a move of its paused |
@@ -532,6 +576,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-restart-renews-a-grace](status-restart-renews-a-grace.md) | a critical concern was only a notice after a controller's restart |
 | [status-restore-doubts-a-loss](status-restore-doubts-a-loss.md) | after a restore, a proven loss is only presumed until every host is heard |
 | [status-restore-drops-a-label](status-restore-drops-a-label.md) | a restore took a confirmed label from a guest |
+| [status-restore-erases-a-leaving-guests-loss](status-restore-erases-a-leaving-guests-loss.md) | a restore erased the loss of a guest that had died while it moved |
 | [status-restore-erases-a-loss](status-restore-erases-a-loss.md) | a guest that had been shown as lost was gone after a restore |
 | [status-returning-controller-clears-a-loss](status-returning-controller-clears-a-loss.md) | a controller that had been cut off announced a loss as cleared |
 | [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
@@ -539,15 +584,29 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-silent-rack-leaves-out-split-guests](status-silent-rack-leaves-out-split-guests.md) | a silent rack was said to have 0 guests, though split guests needed it |
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |
 | [store-backup-hangs](store-backup-hangs.md) | a backup waited for ever for a member that had just died |
+| [backup-keeps-a-corrupt-alarm](store-backup-keeps-a-corrupt-alarm.md) | a backup under the alarm CORRUPT replaced the good one |
+| [backup-replaces-a-link](store-backup-replaces-a-link.md) | `backup LINK` replaced the link, and left the file on the other disk old |
 | [store-copy-and-its-source-wait-for-each-other](store-copy-and-its-source-wait-for-each-other.md) | a member that had copied damage, and the damaged one, waited for each other |
 | [store-copy-of-two-databases](store-copy-of-two-databases.md) | a sound member that was sent a snapshot called itself damaged, and left the store without a majority |
+| [cut-label-keeps-the-store-down](store-cut-label-keeps-the-store-down.md) | a label that was cut short passed for another store's |
 | [store-disk-lost-during-a-rejoin](store-disk-lost-during-a-rejoin.md) | one lost disk left the store waiting for an operator |
 | [store-draft-fills-the-disk](store-draft-fills-the-disk.md) | a failed checkpoint took the disk's last byte |
+| [failed-first-start-needs-a-recovery](store-failed-first-start-needs-a-recovery.md) | a new store never formed after its first etcd had failed twice |
+| [store-full-tmpfs-blames-the-disks](store-full-tmpfs-blames-the-disks.md) | a store whose tmpfs was full said that its disks were gone |
 | [store-half-stored-decision](store-half-stored-decision.md) | a leader that died in a large write left half of it |
+| [store-hung-learner](store-hung-learner.md) | a learner whose etcd hung kept every restarted member out |
+| [init-overwrites-what-is-there](store-init-overwrites-what-is-there.md) | a second `ferry init` undid edits, and could replace the first tokens |
 | [store-large-disk](store-large-disk.md) | a store near 2 GiB never restarted |
+| [member-that-cannot-start-keeps-the-store-down](store-member-that-cannot-start-keeps-the-store-down.md) | one full tmpfs kept two sound members from forming the store |
+| [store-no-keeper](store-no-keeper.md) | a member ran without its keeper of snapshots, and only logged that |
+| [old-store-prevails-over-a-store-of-one](store-old-store-prevails-over-a-store-of-one.md) | a store that was recovered with fewer members lost to the one that it had replaced |
+| [store-one-members-word](store-one-members-word.md) | a controller took one checked member's word |
 | [store-overlapping-backups](store-overlapping-backups.md) | two backups to one file ruined it, though one said that it had saved the store |
+| [recover-advises-a-replaced-stores-disk](store-recover-advises-a-replaced-stores-disk.md) | with a damaged label, `recover` advised a disk from before the last restore |
 | [store-recover-ignores-a-disk](store-recover-ignores-a-disk.md) | `recover` began an empty store beside a whole disk |
 | [store-restore-with-a-slow-clock](store-restore-with-a-slow-clock.md) | a store that is restored under a slow clock gives way to the old one |
+| [status-passes-members-it-did-not-compare](store-status-passes-members-it-did-not-compare.md) | `status` exited with 0 beside a member whose records differed |
+| [store-of-five-confirms-on-two-disks](store-store-of-five-confirms-on-two-disks.md) | a store of five confirmed writes that only two disks held |
 | [suite-audit-forgets-the-leaders-cut](suite-audit-forgets-the-leaders-cut.md) | the audit blamed a leader for presuming a loss too soon |
 | [suite-frozen-host-runs-on](suite-frozen-host-runs-on.md) | a move could finish on a host that the lab had frozen |
 | [suite-lab-starves](suite-lab-starves.md) | in a large fleet on a slow machine, the lab and the controllers got almost no CPU |
@@ -556,8 +615,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-linux-never-boots](suite-linux-never-boots.md) | the lab's Linux guest now and then hung as it booted |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
+| [restart-forgets-a-moves-route](transport-restart-forgets-a-moves-route.md) | a restarted destination dialled only what its first order had named |
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
+| [slow-forwarders-are-never-replaced](transport-slow-forwarders-are-never-replaced.md) | a split guest took turns among three slow forwarders |
 | [two-false-reasons](two-false-reasons.md) | a loss and a slow start were each put down to the wrong thing |
+| [upgrade-going-back-breaks-a-host](upgrade-going-back-breaks-a-host.md) | going back to 0.3 could leave a host without its agent, or an enrolled VM unable to move |
+| [upgrade-leader-of-0-3](upgrade-leader-of-0-3.md) | a leader of 0.3 could not move an enrolled VM, and a job's failure went unannounced |
+| [upgrade-vm-restarts-on-an-older-agent](upgrade-vm-restarts-on-an-older-agent.md) | a VM that was started again on an agent of 0.4.0 was shown in conflict |
 | [many-long-xmls-silence-a-host](vms-many-long-xmls-silence-a-host.md) | a healthy host's report grew too long to send |
 | [vms-unlisted-vm-is-not-counted](vms-unlisted-vm-is-not-counted.md) | the RAM of a VM that no libvirt lists was taken for free |
 | [webhooks-files-differ-in-silence](webhooks-files-differ-in-silence.md) | one controller's narrower filter dropped a page for all |
