@@ -111,7 +111,6 @@ The tables below list every entry. Their last column says where to find the opti
 | [control-plane-scale](control-plane-scale.md) | getting the controllers to 6,000 hosts | `738cfb8` |
 | [smaller-house](smaller-house.md) | which mechanisms outside the core were removed, and which were kept | argued |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes of 0.3 cost the main job | `14e2698` and `a0e2bb1` |
-| [unreadable-files](unreadable-files.md) | what each reader does with a file that it can't read |  |
 | [cost-of-0.4s-fixes](cost-of-0.4s-fixes.md) | what the fixes of 0.4 cost the main job | `3884011` and `82a0c24` |
 | [size-and-speed-against-0.3](size-and-speed-against-0.3.md) | what digests, whole handovers and the new page path gain and cost together, and which targets they miss | `3884011` |
 | [real-vm-suspicions](real-vm-suspicions.md) | how each suspicion about real VMs ended | |
@@ -141,6 +140,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [measurements-of-0.3](measurements-of-0.3.md) | the first version's figures, those of commits on the way to 0.3, what the last measurement changed, and the tables that 0.3 published |
 | [measurements-of-0.4](measurements-of-0.4.md) | 0.4 in turn with 0.3: each target's verdict, every run, two last trials, and the final measurement |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the fixes after 0.4, timed in turn with it |
+| [unreadable-files](unreadable-files.md) | what each reader does with a file that it can't read |
 | [attacks-from-outside](attacks-from-outside.md), [operators-and-firmware](operators-and-firmware.md) | two independent checks of 0.2, and what they found |
 | [independent-check-0.3](independent-check-0.3.md) | an operator with bad luck, against 0.3's rolls and status |
 | [promise-checks](promise-checks.md), [promise-checks-of-0.2](promise-checks-of-0.2.md) | every run of the check of clients' records, and what each broke |

@@ -28,7 +28,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (596)
+## Fixed (597)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -525,6 +525,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-room-of-another-job](rolls-room-of-another-job.md) | a job misjudged room that another job was using |
 | [rolls-short-switch-outage-halts-a-roll](rolls-short-switch-outage-halts-a-roll.md) | an outage of a switch of about 3 s halted a good roll |
 | [rolls-silent-rack-stops-later-cells](rolls-silent-rack-stops-later-cells.md) | a silent rack kept every later cell from its turn |
+| [rolls-slow-host-forgets-its-sources](rolls-slow-host-forgets-its-sources.md) | a sound canary failed as slow, with no source left to test |
 | [rolls-slow-source-is-never-tested](rolls-slow-source-is-never-tested.md) | a sound host failed for a slow source whose guests were all being copied |
 | [rolls-stopped-roll-offers-hosts](rolls-stopped-roll-offers-hosts.md) | a roll that had stopped still called hosts safe to patch |
 | [rolls-turn-passes-while-a-patch-runs](rolls-turn-passes-while-a-patch-runs.md) | a cell passed its turn while a patch command still ran |

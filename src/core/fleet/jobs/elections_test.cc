@@ -17,7 +17,9 @@ struct Scene {
   uint32_t link_mbit = 1300;
   uint64_t source_slowdown = 1;
 
-  friend void PrintTo(const Scene& scene, std::ostream* out) { *out << scene.name; }
+  friend std::ostream& operator<<(std::ostream& out, const Scene& scene) {
+    return out << scene.name;
+  }
 };
 
 void harm_guests(Host& host, const std::function<void(wire::GuestCondition&)>& harm) {

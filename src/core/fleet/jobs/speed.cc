@@ -113,7 +113,9 @@ void weigh_rate(Model& model, const Host& host, const std::vector<const Host*>& 
   watch.best_rate = std::max(watch.best_rate, host.may_have_patch() ? watch.recent_rate : rate);
   const double before = host.attempt().before.rate;
   if (host.may_have_patch()) record_best_rate(model, host);
-  if (!host.may_have_patch() || (rate * kMuchSlower >= before && !is_unmeasured_canary(host))) {
+  // A host that may yet be called slow must keep the peers that could clear it.
+  const bool is_quick = rate * kMuchSlower >= before && !was_never_quick(host);
+  if (!host.may_have_patch() || (is_quick && !is_unmeasured_canary(host))) {
     watch.slow_with.clear();
     watch.slow_rate = watch.slow_shares = 0;
   } else {
