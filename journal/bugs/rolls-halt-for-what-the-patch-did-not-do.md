@@ -6,6 +6,6 @@
 
 **Cause.** Any death failed a host at once, and any failure of a patch counted as this roll's.
 
-**Fix.** Such a host is taken as silent. A failure from before a roll with a level is not that roll's.
+**Fix.** Such a host is taken as silent, if it was closed after its patch. A first draft excused any closed host, so a cordoned canary that its firmware killed held the roll for five minutes, and `roll_patches_every_host_with_no_soak cordoned` failed. A failure from before a roll with a level is not that roll's.
 
 **Tests.** `planned_reboot_halts_a_roll` and `old_patchs_loss_halts_the_fix`.
