@@ -66,4 +66,3 @@ These were read in the code, or seen in passing. None has been followed up, and 
 *2027-01-09*
 - The stalls in the tables of the README and docs/performance.md did not come through [the path that understated them](bugs/status-ended-move-denies-its-stall.md). The lab takes them from each guest's own record of its stops and waits (`_stalls` in tests/lab/check/figures.py), and keeps the API's figure apart, as `reported_stall_s`. So nothing was measured again.
 - Seed 8103's objection under P45 was mended by `42855eda`. `BlockedHosts.ACordonsReasonIsShownExactlyAsItWasGiven` passes.
-- A hung guest's hybrid move still fails as `writes_untracked`, which is the step that it did not answer. causes.md now says so. This was read, and not run.

@@ -137,6 +137,28 @@ test("a list that lacks a cell does not say that there is nothing", async () => 
   }
 });
 
+test("a list that lacks a host's guests does not say that there are none", async () => {
+  const tab = await stage("/new");
+  tab.unheard = ["h1"];
+  await tab.visit("/guests");
+  await tab.shows("This may lack guests of h1");
+  expect(await tab.page.locator(".empty").allTextContents()).toEqual([]);
+});
+
+test("a move whose figures are not known shows no 0%", async () => {
+  const move = aMove({ state: "paused" });
+  delete move.bytes_done;
+  delete move.ended_at;
+  const tab = await stage("/migrations", { migrations: [move] });
+  await tab.shows("unknown");
+  expect(await tab.page.locator("main").textContent()).not.toContain("0%");
+});
+
+test("a host that a move needs is not called empty", async () => {
+  const tab = await stage("/hosts/h1", { "hosts/h1": aHost("h1", { vms: 1, migrations_out: 1 }) });
+  await tab.shows("moves that are under way need this host");
+});
+
 test("a name keeps its case at the start of a sentence", async () => {
   const tab = await stage("/guests/db", { "vms/db": aGuest({ reason: "db does not answer" }) });
   expect(await tab.page.locator(".story").textContent()).toBe("db does not answer.");

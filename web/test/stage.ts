@@ -71,6 +71,7 @@ class Stage {
   readonly sent: string[] = [];
   onChange = (route: Route): unknown => route.fulfill({ json: {} });
   leftOut: string[] = [];
+  unheard: string[] = [];
   private held?: Route[];
 
   /** `answers` go by the path after /v1/. An array is a list, and any other list is empty. */
@@ -92,7 +93,7 @@ class Stage {
       return this.onChange(route);
     }
     const answer = this.answers[path] ?? [];
-    const page = { items: answer, unavailable_cells: this.leftOut };
+    const page = { items: answer, unavailable_cells: this.leftOut, unheard_hosts: this.unheard };
     return route.fulfill({ json: Array.isArray(answer) ? page : answer });
   }
 
