@@ -32,7 +32,7 @@ def check():
     store.kill()
     store.set_disk("s0", "empty")
     store.start()
-    advice = lambda: re.search(r"majority of the disks are gone: stop (\w+)", states(store))
+    advice = lambda: re.search(r"stop (\w+), whose disk", states(store))
     advised = until(lambda: advice() or store.status().returncode == 0, "a decision", 50)
     if advised is True:
         return store.check_whole()

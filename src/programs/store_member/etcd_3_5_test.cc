@@ -13,6 +13,8 @@ TEST(Etcd35, ItsLogAndDatabaseAreReadWhole) {
   EXPECT_EQ(log.trouble, "");
   EXPECT_EQ(log.log.value_or(MemberStatus::Log()).voters_size(), 3);
   EXPECT_TRUE(log.has_every_write);
+  EXPECT_EQ(log.reach.urls().size(), 3);
+  EXPECT_EQ(log.reach.urls().at(15691479043810289441U), "https://127.254.241.2:2380");
 
   const Database held = read_database(ETCD_FOLDER "/member/snap/db", log).value();
   EXPECT_EQ(held.index, log.reach.last_index());

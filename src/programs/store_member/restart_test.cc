@@ -183,6 +183,23 @@ TEST(Restart, AVoterIsGoneOnlyIfNoSoundDiskIsItsOwn) {
   EXPECT_FALSE(is_gone_with(running(damaged)));
 }
 
+TEST(Restart, TheBestLogNotesNewAddressesWhileNobodyRuns) {
+  MemberStatus best = stopped(2, 2, 9);
+  *best.mutable_log()->mutable_next_voters() = best.log().voters();
+  best.mutable_log()->mutable_urls()->insert({{1, "a"}, {2, "b"}, {3, "c"}});
+  const auto moved = [&](const MemberStatus& first, const std::string& url) {
+    return find_moved_voters({first, best, empty("s3")}, {"s1", "s2"},
+                             {{"s1", url}, {"s2", "b"}, {"s3", "z"}})
+        .value_or(Readdressing());
+  };
+  constexpr auto kUpdate = EtcdFile::MemberChange::UPDATE;
+  EXPECT_THAT(moved(stopped(1, 2, 8), "a").changes, IsEmpty());
+  EXPECT_THAT(moved(running(stopped(1, 2, 8)), "x").changes, IsEmpty());
+  EXPECT_EQ(moved(stopped(1, 2, 8), "x").member, "s2");
+  EXPECT_EQ(moved(stopped(1, 2, 8), "c").changes,
+            (std::vector<MemberChange>{{kUpdate, 3, "unixs://empty-seat:9"}, {kUpdate, 1, "c"}}));
+}
+
 MemberStatus of_store(uint64_t store, const std::vector<uint64_t>& lineage, MemberStatus member) {
   member.set_store(store);
   member.mutable_lineage()->Add(lineage.begin(), lineage.end());
@@ -266,6 +283,23 @@ TEST(Heir, IsNoneIfADiskOfThatHalfMayBeOld) {
   const auto members = without_two_disks({unbroken(1, 91), restarted, empty("s5")});
   EXPECT_FALSE(heir_among(members));
   EXPECT_THAT(choose_who_restarts(members).error(), HasSubstr("ferry-store recover"));
+}
+
+TEST(Heir, MayHaveRestartedIfALearnersLogBearsItsOwnOut) {
+  MemberStatus voter = stopped(1, 2, 90, {1, 2}), learner = stopped(3, 2, 80, {1, 2});
+  *voter.mutable_log()->mutable_next_voters() = voter.log().voters();
+  EXPECT_FALSE(heir_among({voter, empty("s2"), learner}));  // of 0.4
+  voter.set_etcd_minor(4);
+  EXPECT_EQ(heir_among({voter, empty("s2"), learner}), "s1");
+
+  MemberStatus damaged = stopped(2, 2, 91, {1, 2});
+  damaged.set_trouble("a bit has flipped");
+  *damaged.mutable_reach() = damaged.log();
+  EXPECT_FALSE(heir_among({voter, damaged, learner}));
+  learner.set_commit(91);
+  EXPECT_FALSE(heir_among({voter, empty("s2"), learner}));
+  EXPECT_THAT(choose_who_restarts({voter, empty("s2"), of_store(1, {}, empty("s3"))}).error(),
+              HasSubstr("not yet caught up: stop s1"));
 }
 
 TEST(Heir, IsNoneIfMoreOrFewerThanHalfAreGone) {

@@ -32,6 +32,7 @@ class StoreCluster:
         addresses = addresses or loopback_addresses(size)
         self.addresses = {f"s{index}": ip for index, ip in enumerate(addresses)}
         self.members = [f"{name}={ip}" for name, ip in self.addresses.items()]
+        self.ports = {}  # of each member that is not at the usual one
         self.processes = {}
         self.programs = {}  # the folder of them, for each member that is not of this release
         self.memories = {}  # of the running members
@@ -140,7 +141,7 @@ class StoreCluster:
         wait_until(lambda: self.status().returncode == 0, "every member votes")
 
     def call(self, name, path, request, tls=None):
-        url = f"https://{self.addresses[name]}:2379/v3/{path}"
+        url = f"https://{self.addresses[name]}:{self.ports.get(name, 2379)}/v3/{path}"
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls or self.tls)
         )
