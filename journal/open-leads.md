@@ -66,3 +66,11 @@ These were read in the code, or seen in passing. None has been followed up, and 
 *2027-01-09*
 - The stalls in the tables of the README and docs/performance.md did not come through [the path that understated them](bugs/status-ended-move-denies-its-stall.md). The lab takes them from each guest's own record of its stops and waits (`_stalls` in tests/lab/check/figures.py), and keeps the API's figure apart, as `reported_stall_s`. So nothing was measured again.
 - Seed 8103's objection under P45 was mended by `42855eda`. `BlockedHosts.ACordonsReasonIsShownExactlyAsItWasGiven` passes.
+- A hung guest's hybrid move still fails as `writes_untracked`, which is the step that it did not answer. causes.md now says so. This was read, and not run.
+
+## From the check of the store's tools
+*2027-01-09*
+- Two restores that start together [did lose writes](bugs/store-two-restores-confirm-writes-at-once.md).
+- A member that stalls as it removes a silent learner may remove one that was promoted meanwhile, since etcd's removal takes no condition. In one run of five members, with each `connect` of that member held for 0.7 s by strace, the removal came first, four voters were always left, and no write was lost. By reading, the removed member rejoins, and three voters are left only if a third member is catching up as well.
+- A failed replay in `recover` now quotes etcd's fatal line, and not its first warning. This was read, and not run.
+- By reading, `patch-host` fails a host if another program holds apt's lock during the upgrade. This was not run.

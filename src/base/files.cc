@@ -17,6 +17,10 @@ std::filesystem::path folder_of(const std::filesystem::path& path) {
 Result<std::string> read_all(const Fd& file, const std::filesystem::path& path) {
   if (!file) return fail_with_errno("can't read " + path.string());
   std::string text;
+  // To grow by doubling would take twice the memory of a large file.
+  if (struct stat about; ::fstat(file.get(), &about) == 0 && S_ISREG(about.st_mode)) {
+    text.reserve(about.st_size);
+  }
   std::array<char, 4096> buffer;
   while (const ssize_t count = ::read(file.get(), buffer.data(), buffer.size())) {
     if (count < 0) return fail_with_errno("can't read " + path.string());

@@ -188,5 +188,7 @@ int main(int argc, char** argv) {
   ferry::store_member::forget_settings_of_etcdctl();
   // For etcd, which on a large machine spends half of its time waking a thread for every core.
   if (std::thread::hardware_concurrency() > 4) ::setenv("GOMAXPROCS", "4", /*overwrite=*/0);
+  // By default, etcd's heap grows to twice what it holds.
+  ::setenv("GOGC", "25", /*overwrite=*/0);
   return static_cast<int>(ferry::store_member::run_program(argc, argv));
 }
