@@ -74,3 +74,4 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - A member that stalls as it removes a silent learner may remove one that was promoted meanwhile, since etcd's removal takes no condition. In one run of five members, with each `connect` of that member held for 0.7 s by strace, the removal came first, four voters were always left, and no write was lost. By reading, the removed member rejoins, and three voters are left only if a third member is catching up as well.
 - A failed replay in `recover` now quotes etcd's fatal line, and not its first warning. This was read, and not run.
 - By reading, `patch-host` fails a host if another program holds apt's lock during the upgrade. This was not run.
+- `ferry plan` does not hang on extreme inventories. With `deploy/inventories/small.json`, it answered in 7 s for a `host_link_mbit` of 1, and in 2 s for the largest `soak_s`.
