@@ -86,7 +86,8 @@ def test_a_member_keeps_a_store_that_the_working_majority_never_met(tmp_path):
 
 
 @previous_release.needed
-def test_members_go_back_and_forth_between_this_release_and_the_previous(tmp_path):
+@previous_release.each
+def test_members_go_back_and_forth_between_this_release_and_the_previous(tmp_path, old):
     with working_cluster(tmp_path) as store:
 
         def restart(programs, *names):
@@ -99,22 +100,23 @@ def test_members_go_back_and_forth_between_this_release_and_the_previous(tmp_pat
         store.confirm_right_after_a_snapshot()
         store.kill()
         store.set_disk("s0", "empty")
-        for programs in (previous_release.PROGRAMS, BIN):
+        for programs in (old, BIN):
             restart(programs)
             store.check_whole()
         with store.under_load():
-            for programs in (previous_release.PROGRAMS, BIN):
+            for programs in (old, BIN):
                 for name in store.addresses:
                     restart(programs, name)
         store.check_whole()
 
 
 @previous_release.needed
-def test_each_release_restores_the_others_backup_and_disk(tmp_path):
+@previous_release.each
+def test_each_release_restores_the_others_backup_and_disk(tmp_path, old):
     with working_cluster(tmp_path, 1) as store:
         backup, flags = tmp_path / "backup.db", store.flags("s0")
         for source in (["--from", backup], []):
-            for programs in (previous_release.PROGRAMS, BIN):
+            for programs in (old, BIN):
                 store.write("s0", 5)
                 running = store.programs.get("s0", BIN) / "ferry-store"
                 ferry_store("backup", backup, *flags, program=running)

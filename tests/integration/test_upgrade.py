@@ -73,8 +73,9 @@ def check_mixed_fleet(old):
 
 
 @previous_release.needed
-def test_a_fleet_is_upgraded_in_mid_job_and_taken_back():
-    sandbox.run(lambda: check_mixed_fleet(previous_release.PROGRAMS))
+@previous_release.each
+def test_a_fleet_is_upgraded_in_mid_job_and_taken_back(old):
+    sandbox.run(lambda: check_mixed_fleet(old))
 
 
 def check_mixed_roll(old):
@@ -110,8 +111,41 @@ def check_mixed_roll(old):
 
 
 @previous_release.needed
-def test_leaders_of_both_releases_take_turns_in_a_roll_and_open_no_closed_host():
-    sandbox.run(lambda: check_mixed_roll(previous_release.PROGRAMS))
+@previous_release.each
+def test_leaders_of_both_releases_take_turns_in_a_roll_and_open_no_closed_host(old):
+    sandbox.run(lambda: check_mixed_roll(old))
+
+
+def check_upgrade_in_mid_roll(old):
+    runs, end = sandbox.ROOT / "runs", sandbox.ROOT / "end"
+    patch = f"echo $1 >>{runs}; test $(wc -l <{runs}) = 1 || {rolling.wait_for(end)}"
+    os.environ["FERRY_BIN"] = str(old)
+    fleet = rolling.Fleet(flags={"patch-command": rolling.script("patch", patch)}, guests=1)
+    controller = fleet.controllers["c0"]
+    guests = lambda: {vm["uid"]: (vm["state"], vm["labels"]) for vm in fleet.api.items("/v1/vms")}
+    for vm in fleet.api.items("/v1/vms"):
+        fleet.api.insist("POST", f"/v1/vms/{vm['uid']}/labels", {"set": ["tier=prod"]})
+    before = guests()
+    fleet.submit({"kind": "rolling", "hosts": ["all"], "soak_s": 0, "max_hosts_down": 1})
+    until(lambda: runs.exists() and len(runs.read_text().split()) == 2, "the second patch")
+    first = runs.read_text().split()[0]
+
+    for machine in (*fleet.hosts.values(), controller):
+        replace(machine, BIN)
+    controller.stop_store()
+    controller.boot()
+    end.touch()
+    fleet.ends("completed")
+    patched = runs.read_text().split()
+    assert set(patched) == set(fleet.hosts) and patched.count(first) == 1
+    assert all(fleet.host(name)["state"] == "in_service" for name in fleet.hosts)
+    assert before and guests() == before
+
+
+@previous_release.needed
+@previous_release.each
+def test_every_program_is_upgraded_while_a_host_is_patched(old):
+    sandbox.run(lambda: check_upgrade_in_mid_roll(old))
 
 
 @sandboxed

@@ -18,6 +18,8 @@ needed = pytest.mark.skipif(
     reason="the previous release is not built: python3 -m tests.integration.rigs.previous_release",
 )
 
+each = pytest.mark.parametrize("old", [PROGRAMS, PROGRAMS_OF_0_4], ids=["0.3", "0.4"])
+
 if __name__ == "__main__" and COMMIT:
     if platform.freedesktop_os_release().get("VERSION_CODENAME") == "bookworm":
         with ThreadPoolExecutor() as pool:
