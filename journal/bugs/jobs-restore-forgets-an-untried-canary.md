@@ -8,7 +8,7 @@
 
 **Fix.** A host also remembers that its patch is untried. The next roll soaks it, and only such a host fails for being down during a restore.
 
-A first attempt guessed from the store's jobs whether it had gone back, and took the host's present level for the untried one. An independent check, by a model, broke both. The host now keeps the level, and a date that its record has too.
+A first attempt guessed from the store's jobs whether it had gone back, and took the host's present level for the untried one. An independent check, by a model, broke both. The host now keeps the level, and a date that its record has too. A canary that was still in its patch is the next roll's first host.
 
 **Test.** `restore_still_forgets_an_untried_canary`, `restore_forgets_an_untried_canary` and `restore_after_a_power_cut_fails_sound_hosts` in tests/bugs.
 

@@ -91,6 +91,22 @@ TEST_P(Forgotten, AnUntriedPatchIsSoakedBeforeAnotherHostGetsIt) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+TEST_P(Forgotten, ACanaryInMidPatchIsTheNextRollsFirstHost) {
+  ModelHosts::Host& canary = rig.hosts["r0h1"];
+  canary.self.set_patch_level("new");
+  canary.self.set_cordoned(true);
+  canary.self.set_stays_closed(true);
+  canary.past.mutable_standing()->set_turned_at(1);
+  canary.past.mutable_standing()->set_untried_level("new");
+  rig.settings().patch_command = true;
+  rig.reboots_safe_hosts = false;
+  go_back_to(Store(rig.store));
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 1 soak_s: 60");
+  rig.run(10s);
+  EXPECT_EQ(rig.host("r0h1").state(), api::patching);
+  EXPECT_NE(rig.host("r0h0").state(), api::patching);
+}
+
 TEST_P(Forgotten, ARunOfThePatchCommandHoldsUpAnUncordon) {
   const Store earlier = rig.store;
   rig.settings().patch_command = true;

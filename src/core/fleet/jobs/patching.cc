@@ -75,6 +75,11 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
     if (is_found_patched(model, job, host, is_closed)) {
       return transition(model, host, is_closed ? Turn::kFoundInPatch : Turn::kFoundPatched);
     }
+    // A forgotten roll's canary goes first, so that no second host gets an untried patch.
+    if (phase == Phase::WAITING && is_closed && has_untried_patch(host) && is_empty(host) &&
+        job.may_start_moves()) {
+      return transition(model, host, Turn::kBegin);
+    }
     // It still has the old firmware, so a rescue needs its room.
     if (phase == Phase::EMPTYING && has_halted_for_harm(job)) return give_back(model, host);
   }
