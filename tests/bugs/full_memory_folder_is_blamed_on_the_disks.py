@@ -26,26 +26,26 @@ def check():
     store.wait_until_whole()
     store.write("s0")
     text = lambda data: base64.b64encode(data).decode()
-    numbers = iter(range(60))
+    numbers = list(range(60))
 
-    def verdict():
-        with contextlib.suppress(OSError):
-            for number in numbers:
-                store.call(
-                    "s0", "kv/put", {"key": text(b"big%d" % number), "value": text(b"x" * 2**19)}
-                )
+    def blames_the_disks():
+        for name in store.addresses:
+            with contextlib.suppress(OSError):
+                while numbers:
+                    record = {"key": text(b"big%d" % numbers[-1]), "value": text(b"x" * 2**19)}
+                    store.call(name, "kv/put", record)
+                    numbers.pop()
         print(said := states(store), file=sys.stderr)
-        # The other two go on if only one has taken the write that did not fit.
-        is_told = said.count("enlarge that tmpfs") > ("no majority" in said)
-        return ("disks are gone" in said or is_told) and said
+        return "disks are gone" in said
 
-    said = within(40, verdict) or ""
+    is_blamed = within(40, blames_the_disks)
+    is_told = states(store).count("enlarge that tmpfs") > 1
     for name in store.addresses:
         system.run("mount", "-o", "remount,size=200m", str(sandbox.ROOT / name))
     store.check_whole()
-    if "disks are gone" in said:
+    if is_blamed:
         return "the tmpfs was full and every disk sound, but status said that a majority of the disks are gone, and to recover"
-    if not said and "control" not in sys.argv:
+    if not is_told and "control" not in sys.argv:
         return "the tmpfs was full, and status did not say so"
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.integration.rigs.control_plane import ControlPlane
+from tests.integration.rigs.port_relay import Relay
 from tests.integration.rigs.programs import ferry_store, wait_until
 from tests.integration.rigs.store_cluster import encoded, working_cluster
 from tests.lab import sandbox, system
@@ -185,6 +186,14 @@ def test_a_controller_never_takes_one_members_word(tmp_path):
                 time.sleep(0.5)
 
         plane.kill("c0")
-        members[1] = f"{others[0]}:2379"
-        plane.start_controllers("c0", members=",".join(members))
-        wait_until(is_answered, "it leads, with two members in reach")
+        with Relay(others[0], 2379) as relay:
+            members[1] = relay.address
+            plane.start_controllers("c0", members=",".join(members))
+            wait_until(is_answered, "it leads, with two members in reach")
+            relay.is_open.clear()
+            wait_until(lambda: not is_answered(), "it gives up its cell")
+            for _ in range(10):
+                assert not is_answered()
+                time.sleep(0.5)
+            relay.is_open.set()
+            wait_until(is_answered, "it leads again")
