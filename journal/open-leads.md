@@ -75,3 +75,5 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - A failed replay in `recover` now quotes etcd's fatal line, and not its first warning. This was read, and not run.
 - By reading, `patch-host` fails a host if another program holds apt's lock during the upgrade. This was not run.
 - `ferry plan` does not hang on extreme inventories. With `deploy/inventories/small.json`, it answered in 7 s for a `host_link_mbit` of 1, and in 2 s for the largest `soak_s`.
+- Not tried: a store that stops at 2 GiB until `clear-alarm`; an idle member that takes no write for 30 s after a snapshot; a learner that is not promoted beside a frozen member; a member that ignores a stop while it reads a large disk.
+  Nor was a retracted loss that shows again until its host's old cell has read the hosts file, or what a lying host can claim of a guest that has no key since a restore.
