@@ -5,11 +5,11 @@
 - `starved_agents_resume_late` failed once in seven post-copy runs at a load of 300 or more. It resumed after 10.5 s and not 7.5, which is one more period. An agent probably got no core in one of its turns of 0.24 s.
 - A model guest once ended on its source in a pre-copy, before any fault, on a machine at a load of 700 whose process ids wrapped about every minute. It wrote nothing, the kernel killed nothing for memory, and its agent logged no order or damage. Its record shows that it had finished its last access, and its sandbox refuses calls without killing. So a signal from outside is likely, but not proven. One rig could kill another test's guest by a stale id, and no longer can. The agent now names the signal in the reason for a death.
 - `ferry plan` and a dry run once disagreed for about 3 s after a silent host had returned. An inventory does not say that a host is still distrusted.
-- Where cells take turns, one that waits for a silent libvirt holds up the later ones. The job says why.
+- A cell that waits for a silent libvirt should now [pass its turn](bugs/rolls-silent-rack-stops-later-cells.md). That was not run.
 - `ferry-check-config` can't see flags in a unit's drop-in, so it refuses a file that leaves a required key to such a flag.
 - `patch-host` could report a failure if it repeats its reboot step while the host is stopping libvirt.
 - A run that reboots its host, arranges a second reboot and exits would be caught if every run had to print that no reboot is pending. We chose to keep 0.3's rebooting commands working.
-- A bricked host is set aside, and not blamed on its patch, inside a true outage of its rack, or by a new leader if all its neighbours were long silent. The roll halts either way. A roll's first patch can outlast its window.
+- A bricked host is set aside, and not blamed on its patch, inside a true outage of its rack, or by a new leader if all its neighbours were long silent. The roll halts either way.
 - An enrolled VM with `<numatune placement='auto'>` is bound only from its first move on.
 - `ferry vm create` refuses a CPU model that the host has only in part, even with `check='none'`, which libvirt would start.
 - While an objection to a VM's disks lasts, QEMU's block nodes are listed every second. QEMU 7.2 can crash on that if a `blockpull` begins and ends between two commands. It was not seen.
@@ -55,7 +55,10 @@ These were read in the code, or seen in passing. None has been followed up, and 
 *2027-01-09*. None of these has a case in the suite.
 - `card_slows_after_a_fast_move` failed once under load. `ccd7bcb` may have cured it.
 - An agent that goes back to 0.4.0 and forward again may keep stale residents, and report false deaths.
-- An election resets the count of a silent patch's repeats, and the end of a failed roll clears `untried_level`.
+- A guest that hangs on an unpatched host may keep a roll of width one on that host for ever.
+- A guest has one record of stepping aside, so two jobs may each move it aside twice.
+- In a roll by hand, a host that loses power while it waits for its operator may be blamed on a patch that it never had.
+- An election can lose [a canary's slow moves, or a job's way through a full cell](what-an-election-forgets.md).
 - A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder.
 - A destination whose data disk hangs takes no real VM that has a definition.
 - A vCPU that is pinned to a set of CPUs may land on `reserved-cpus`. An abort after the Load may leave a qcow2's bitmaps marked as in use.

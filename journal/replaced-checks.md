@@ -438,3 +438,9 @@ These were accepted:
 - `HostRecords.ARecordFromMidRollComesBackWhole` has more fields.
 
 Three later changes have not been checked: the scene of `returning_controller_clears_a_loss`, and the commits "Let a backup that wins the race stand for an enrolled VM's long job" and "Let a learner that lacks memory try again soon".
+
+## The tests of rolls, made good
+- `late_level_file_fails_a_sound_host silent` has the silent command again.
+- `SilentRacks.TheRestOfTheFleetIsPatchedOnceTheOnlyCanaryHasPassed` has one canary again, with and without an election. With a flapping rack it shows [an open bug](bugs/rolls-flapping-rack-loses-its-witness.md). P166 keeps its exception, which P70 demands.
+- soak_test.cc demands seven soaks of cordoned hosts, neither more nor fewer.
+- `Forecast.OneCanaryOpensOnlyOneMoreCell` has a budget with the default canary again, and counts the added round.

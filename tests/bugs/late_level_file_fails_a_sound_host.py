@@ -1,14 +1,15 @@
 """A roll halts for a sound host, if the host's level file is written 2 s after its agent has started.
 
 The patch command reboots the host, waits until the file has the level, and says that no reboot is pending.
+With `silent` the run that reboots prints nothing, and only the next one says so.
 With `control` the file is written before the agent starts.
 """
 
 import time
 
-from fleet import main
+from fleet import main, shell_script
 from promise_scenes import CONTROL
-from roll_scenes import RolledFleet
+from roll_scenes import FORM, PATCH, RolledFleet
 
 
 class LateFleet(RolledFleet):
@@ -23,7 +24,9 @@ class LateFleet(RolledFleet):
 
 
 def check():
-    fleet = LateFleet(racks=1, hosts_per_rack=2)
+    silent = shell_script("silent", PATCH.replace("\nfi\n", "\n  exit 0\nfi\n"))
+    flags = {"patch-command": silent} if FORM == "silent" else {}
+    fleet = LateFleet(racks=1, hosts_per_rack=2, flags=flags)
     fleet.start()
     fleet.boot("web", "r0h1")
     job = fleet.outcome(fleet.roll(soak_s=1), 60)

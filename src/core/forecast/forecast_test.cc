@@ -143,6 +143,14 @@ TEST(Forecast, CellsThatShareABudgetStillWaitForTheCanary) {
   EXPECT_NEAR(with_budget, seconds_of(roll) + 100, 35);
 }
 
+// The third cell begins a round later, of a patch, a move and a soak, so no two moves meet.
+TEST(Forecast, OneCanaryOpensOnlyOneMoreCell) {
+  const std::string roll = three_cells() + "patch_s: 1000 max_hosts_down: 3 ";
+  EXPECT_NEAR(seconds_of(roll), 3 * (1000 + 100 + 600) + 1000 + 600, 35);
+  EXPECT_NEAR(seconds_of(roll + "rules { budgets { name: 'b' max_moving: 1 } }"), seconds_of(roll),
+              35);
+}
+
 TEST(Forecast, CellsTakeTurnsAtACeilingThatIsTooLowToShare) {
   EXPECT_NEAR(seconds_of(three_cells() + "evacuate: 'old' max_in_flight: 1"), 300, 2);
   EXPECT_NEAR(seconds_of(three_cells() + "evacuate: 'old' fleet_max_in_flight: 1"), 300, 3);

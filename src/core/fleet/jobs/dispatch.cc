@@ -356,6 +356,7 @@ class Survey {
     }
     layout.hosts.back().nodes = node_room_of(host);
     has_pools_ |= has_a_pool(*host.report);
+    layout.hosts.back().has_failed = phase == Phase::FAILED;
     layout.hosts.back().is_soaking = host.is_soaking();
     layout.hosts.back().is_canary = has_untried_patch(host);
     layout.hosts.back().gave_way = job && has_given_way(*job, host);
@@ -461,13 +462,18 @@ class Survey {
   // Whether the job of the guest's host is to move it, rather than the job for that one guest.
   bool gives_way(Index job, const Vm& vm) const {
     const Layout::Host& host = layout.hosts[vm.host().index_in_plan];
-    if (host.stage == HostStage::kSettled || layout.jobs[host.job].paused) return false;
+    if (host.stage == HostStage::kSettled) return false;
+    // While both stand still, a notice that is running must not be replaced.
+    if (layout.jobs[host.job].paused) {
+      return layout.jobs[job].paused && vm.intent->notice.job() == jobs[host.job]->id;
+    }
     if (layout.jobs[job].paused) return true;
     // The answer must not depend on whether a roll has reached the host. Otherwise the roll would
     // choose the host for want of that guest, then give it back, and so for ever.
     const Host* chosen = find(model_.hosts(), jobs[job]->request().destination());
     return (layout.jobs[host.job].urgent && !layout.jobs[job].urgent) ||
-           (chosen && (!chosen->status->reachable || is_suspect(model_, *chosen)));
+           (chosen && (!chosen->status->reachable || is_suspect(model_, *chosen) ||
+                       (vm.treatment->policy.never_canary() && has_untried_patch(*chosen))));
   }
 
   void add_migrant(Index job, bool is_proposed) {

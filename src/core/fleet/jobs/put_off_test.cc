@@ -1,5 +1,6 @@
 // What a roll goes on past, and what still stops it, on a whole Cell.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/fleet/testing/rig.h"
 
@@ -63,6 +64,38 @@ TEST(SilentRacks, TheRestOfTheFleetIsPatchedWhileOneCanarysRackFlapsOrIsAway) {
     EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
     EXPECT_EQ(count_patched(rig), 9U);
   }
+}
+
+// The canary's rack has an outage of that form once the canary has passed.
+api::Job::State roll_past_canarys_rack(const std::string& form) {
+  Rig rig(3, 3, 4096);
+  const std::string rack = begin_soak(rig).self.rack();
+  EXPECT_TRUE(rig.run_until([&] { return rig.job().canary().state() == api::Canary::passed; }));
+  const auto is_rest_patched = [&] {
+    return std::ranges::all_of(rig.hosts.hosts, [&](const auto& entry) {
+      return entry.second.self.rack() == rack || entry.second.self.patch_level() == "new";
+    });
+  };
+  for (int turn = 0; turn < 200 && !is_rest_patched(); ++turn) {
+    cut_rack(rig, rack, form != "flaps" || turn % 5 == 0);
+    if (form == "election" && turn == 1) rig.elect();
+    rig.run(5s);
+  }
+  if (!is_rest_patched()) return rig.job().state();
+  cut_rack(rig, rack, false);
+  rig.run(200s);
+  return rig.finish().state();
+}
+
+TEST(SilentRacks, TheRestOfTheFleetIsPatchedOnceTheOnlyCanaryHasPassed) {
+  EXPECT_EQ(roll_past_canarys_rack("away"), api::Job::completed);
+  EXPECT_EQ(roll_past_canarys_rack("election"), api::Job::completed);
+}
+
+// An expected failure: journal/bugs/rolls-flapping-rack-loses-its-witness.md.
+TEST(SilentRacks, OneThatFlapsKeepsAHostThatShowsThePatchIsNotToBlame) {
+  const api::Job::State state = roll_past_canarys_rack("flaps");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, api::Job::completed), "completed");
 }
 
 TEST(SilentRacks, OneRebootOfASwitchGivesTheRollNoSecondCanary) {

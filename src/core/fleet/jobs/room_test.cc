@@ -60,6 +60,20 @@ TEST(OtherJobs, ARollWaitsForTheRoomOfAHostThatAnotherRollPatches) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+TEST(OtherJobs, ABookedMoveDoesNotStartARollsNoticeAgain) {
+  Rig rig(1, 2, 2048);
+  rig.create("vm", "r0h1", 512);
+  set_policy(rig, "notice_s: 100");
+  rig.submit("kind: migrate vm: 'vm' not_before: 4e9", "move");
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new'");
+  rig.run(80s);
+  rig.hosts["r0h0"].cut = true;
+  ASSERT_TRUE(rig.run_until([&] { return !rig.job().held().empty(); }));
+  rig.hosts["r0h0"].cut = false;
+  rig.run(40s);
+  EXPECT_EQ(rig.vm("vm").host(), "r0h0");
+}
+
 TEST(OtherJobs, ADryRunLeavesTheRoomThatIsKeptForTheirGuests) {
   Rig rig(1, 3, 2048);
   rig.create("large", "r0h0", 1536);

@@ -53,6 +53,8 @@ TEST(Soaks, ARollWhoseHostsMayGetNoGuestGoesOnOnlyByEmptySoaks) {
     EXPECT_EQ(rig.finish().state(), api::Job::completed);
     EXPECT_THAT(rig.job().reason(), HasSubstr("proves only that the patch boots"));
     EXPECT_LT(rig.now - start, (is_cordoned ? 9 : 5) * 30s);
+    // Seven soaks in a row, or three. Each follows a patch of 5 s.
+    EXPECT_NEAR(to_seconds(rig.now - start) / (is_cordoned ? 7 : 3), 37, 2);
   }
 }
 
@@ -265,6 +267,37 @@ TEST(Soaks, NoJobWaitsForACanaryThatNoRollIsTrying) {
     rig.submit(request, "next");
     EXPECT_THAT(rig.finish("next").reason(), HasSubstr("until that host is rolled again"));
   }
+}
+
+TEST(Soaks, ARollAndAMoveThatAvoidsItsCanaryDoNotWaitForEachOther) {
+  for (const std::string destination : {"", "destination: 'r0h0'"}) {
+    Rig rig(1, 2, 2048);
+    for (const char* name : {"a", "b"}) rig.create(name, "r0h1", 512);
+    keep_off_canaries(rig, "name");
+    rig.submit(roll());
+    ASSERT_TRUE(await_soak(rig));
+    rig.submit("kind: migrate vm: 'a' " + destination, "move");
+    rig.run(25s);
+    EXPECT_EQ(rig.host("r0h0").vms(), 0U);
+    EXPECT_EQ(rig.finish().state(), api::Job::completed);
+    EXPECT_EQ(rig.finish("move").state(), api::Job::completed);
+  }
+}
+
+TEST(Soaks, NoMoveWaitsForACanaryThatHasFailed) {
+  Rig rig(1, 2, 2048);
+  rig.create("vm", "r0h1", 512);
+  keep_off_canaries(rig, "name");
+  rig.submit(roll());
+  ASSERT_TRUE(rig.run_until([&] { return count_flashed(rig) == 1; }));
+  rig.command("pause_job: 'job'");
+  rig.command("skip_host: 'r0h0'");
+  rig.run(10s);
+  rig.command("uncordon_host: 'r0h0'");
+  rig.submit("kind: migrate vm: 'vm'", "move");
+  rig.command("resume_job: 'job'");
+  EXPECT_THAT(rig.finish("move").reason(), HasSubstr("until that host is rolled again"));
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
 }
 
 TEST(Soaks, ANewPolicyStopsAPrecopyToTheCanary) {

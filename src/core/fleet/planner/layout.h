@@ -88,6 +88,7 @@ struct Layout {
     double best_mbit = 0;         // of its moves in its roll; 0 if none was measured
     bool has_sent = false;        // in its roll
     Label untried_kind = 0;       // its hardware, if its roll has yet to see a canary of that pass
+    bool has_failed = false;      // in its job, or was skipped
   };
 
   // A guest that a job has yet to move.
@@ -188,7 +189,7 @@ struct Layout {
 
   // Whether it is a canary that no roll is trying, so that to wait for it is in vain.
   bool stays_untried(const Host& host) const {
-    return host.is_canary && (host.job == kNone || !jobs[host.job].rolling);
+    return host.is_canary && (host.job == kNone || !jobs[host.job].rolling || host.has_failed);
   }
 
   bool is_last_resort(Index job, const Host& host) const {

@@ -42,9 +42,11 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
   std::vector<Guest*> guests;
   for (Guest& guest : layout.guests) {
     if (guest.job == job) guests.push_back(&guest);
+    trial.guests +=
+        guest.job == job || (guest.avoids_canaries && layout.hosts[guest.host].job == job &&
+                             layout.hosts[guest.host].stage != Layout::Host::Stage::kSettled);
   }
-  trial.guests = guests.size();
-  if (guests.empty()) return trial;
+  if (trial.guests == 0) return trial;
 
   size_t all_guests = guests.size();
   for (const TrialHost& canary : canaries) all_guests += canary.guests;
@@ -72,7 +74,8 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
     };
     if (canary.guests == 0 && std::ranges::none_of(guests, may_come)) {
       trial.left_empty.push_back(canary.host);
-      if (std::ranges::none_of(guests, suits)) trial.useless.push_back(canary.host);
+      if (!guests.empty() && std::ranges::none_of(guests, suits))
+        trial.useless.push_back(canary.host);
     }
     size_t has = canary.guests;
     const size_t wanted = canary.needs_quick_source ? has + 1 : share;

@@ -21,7 +21,7 @@ struct TrialPlan {
   std::vector<Index> left_empty;     // canaries that have no running guest, and can get none
   std::vector<Index> useless;        // of those, the ones that can't run any of the guests
   std::vector<Index> to_show_speed;  // canaries that need a quick source, and are to get one
-  size_t guests = 0;                 // of the job
+  size_t guests = 0;  // of the job, and those of its hosts that no job may send there
 };
 
 // Makes a canary the destination of some of the job's guests, until it has as many as the job's

@@ -50,6 +50,7 @@ class WavePlanner {
     wave_.awaits_canary = wave_.stuck && is_room_kept_for_canary();
     wave_.stuck &= !wave_.awaits_canary;
     wave_.lacks_room = wave_.lacks_room && !is_room_kept_for_canary();
+    wave_.awaits_canary |= is_kept_by_others_guest();
     return std::move(wave_);
   }
 
@@ -103,6 +104,14 @@ class WavePlanner {
     };
     return std::ranges::any_of(layout_.guests, avoids) &&
            std::ranges::any_of(layout_.hosts, will_open);
+  }
+
+  // Whether another job's guest can leave a host that is being emptied only for a canary.
+  bool is_kept_by_others_guest() const {
+    return std::ranges::any_of(layout_.guests, [&](const Layout::Guest& guest) {
+      return guest.job != job_ && guest.avoids_canaries && contains(emptying_, guest.host) &&
+             packing_.find(guest, Reach::kNarrowing) == kNone;
+    });
   }
 
   void place_those_emptying() {
