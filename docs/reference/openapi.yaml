@@ -498,6 +498,7 @@ components:
         over_fallback: {type: boolean, description: It reaches the controllers only that way}
         memory_mib: {type: integer}
         used_mib: {type: integer, description: By its guests and its unknown domains}
+        namesakes: {type: array, items: {type: string}, description: The VMs that it would refuse for another domain of their name}
         hypervisor_kind: {type: string, description: The same for hosts that offer the same to real VMs}
         hypervisor_details: {type: object, description: "Not in lists. What it offers, for `ferry inventory`; its keys may change"}
         unknown_domains:

@@ -55,7 +55,7 @@ std::string_view uuid_in(const Census& census, std::string_view name) {
 }
 
 std::string keeps_a_namesake(std::string_view name) {
-  return fmt::format("has another domain called {}: see `virsh undefine`", name);
+  return fmt::format("has another domain called {}, or with its UUID: see `virsh undefine`", name);
 }
 
 Result<> take_outline(const Census& census, VmSpec& guest) {

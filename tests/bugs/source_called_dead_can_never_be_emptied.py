@@ -10,12 +10,12 @@ from libvirt_rig import run
 
 from tests.integration.rigs.real_vms import LinuxVm
 from tests.integration.test_arrival_flush import FAIL, flushes_of
-from tests.integration.test_vm_devices import TPM
+from tests.integration.test_vm_devices import TPM, tpm_state
 from tests.lab.linux.domain import domain_xml
 
 
 def check():
-    fleet = real_fleet(hold=["handover"])
+    fleet = real_fleet(hold=["handover"], hosts_per_rack=3)
     xml = domain_xml("web", 32, 1, devices=TPM)
     fleet.api.insist("POST", "/v1/vms", {"id": "web", "host": fleet.a.name, "domain": xml})
     until(lambda: fleet.vm("web")["state"] == "running", "the VM to run", 60)
@@ -36,6 +36,9 @@ def check():
     until(lambda: source()["state"] == "quarantined", "its return", 30)
     fleet.must(f"host uncordon {fleet.a.name}")
     fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
+    if not CONTROL and within(15, lambda: "only saved TPM" in str(fleet.api.get(fleet.job_path))):
+        assert not has_ended() and tpm_state(fleet.a)
+        fleet.must("migrate web --to r0h2 --timeout 60")
     if not within(15, has_ended):
         return (
             f"the source has {fleet.a.libvirt.domains()}, and "

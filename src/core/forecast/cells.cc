@@ -84,6 +84,12 @@ Result<> draw_sketch(Inventory& inventory, std::mt19937_64& random) {
   return {};
 }
 
+void add_identity(wire::Report& host, const std::string& name, const char* uuid) {
+  wire::Census::Identity& domain = *host.mutable_census()->add_identities();
+  domain.set_name(name);
+  domain.set_uuid(uuid);
+}
+
 void add_host(CellLayout& cell, const api::Host& host, const Inventory& inventory) {
   wire::Report& report = cell.hosts[host.id()];
   report.set_host(host.id());
@@ -100,6 +106,7 @@ void add_host(CellLayout& cell, const api::Host& host, const Inventory& inventor
     *report.mutable_hypervisor() = inventory.hypervisors().at(host.hypervisor_kind());
     report.mutable_census();
   }
+  for (const std::string& name : host.namesakes()) add_identity(report, name, "another");
   report.set_link_mbit(inventory.host_link_mbit());
   const uint32_t uplink_mbit = inventory.rack_uplink_mbit();
   report.set_rack_uplink_mbit(uplink_mbit ? uplink_mbit : UINT32_MAX);
@@ -152,6 +159,7 @@ Result<Cells> sort_into_cells(const Inventory& inventory) {
   std::map<std::string, Place> places;  // by host
   const std::set<std::string> named(inventory.evacuate().begin(), inventory.evacuate().end());
   std::set<std::string> unknown = named;
+  std::set<std::string_view> namesakes;
   for (const api::Host& host : inventory.hosts()) {
     const Place place{
         cell_numbers.try_emplace(host.cell(), cells.size()).first->second, host.memory_mib(),
@@ -161,6 +169,7 @@ Result<Cells> sort_into_cells(const Inventory& inventory) {
     }
     cells.resize(cell_numbers.size());
     add_host(cells[place.cell], host, inventory);
+    namesakes.insert(host.namesakes().begin(), host.namesakes().end());
     if (is_closed(host.state())) cells[place.cell].closed_hosts.push_back(host.id());
     if (place.is_in_job) cells[place.cell].job.mutable_request()->add_hosts(host.id());
     unknown.erase(host.id());
@@ -184,6 +193,8 @@ Result<Cells> sort_into_cells(const Inventory& inventory) {
       return fail(fmt::format("{} has no memory_mib, or does not fit on {}", vm.id(), vm.host()));
     }
     add_guest(cells[place.cell], vm, place.is_in_job, inventory);
+    if (namesakes.contains(vm.id()))
+      add_identity(cells[place.cell].hosts[vm.host()], vm.id(), "its own");
   }
   return cells;
 }

@@ -133,7 +133,12 @@ wire::GuestReport Guest::report() const {
     if (is_valid_name(id)) report.set_leaving_by(id);
     report.set_lock(std::string(outbound_record().lock.view()));
   }
-  const std::string proofs = inbound_record().proofs();
+  std::string proofs = inbound_record().proofs();
+  if (inbound_record().seen_running == migration::DestinationRecord::kWithholdsProof) {
+    report.set_withholds_proof(true);
+    const std::string_view own = inbound_record().secret.view();
+    if (proofs.ends_with(own)) proofs.resize(proofs.size() - own.size());
+  }
   for (size_t at = 0; at < proofs.size(); at += wire::kProofBytes) {
     report.add_proofs(proofs.substr(at, wire::kProofBytes));
   }

@@ -136,6 +136,9 @@ struct DestinationRecord : Record {
   // while kPrepared, when the source's copy of the guest still reports the earlier ones.
   // Thread-safe.
   std::string proofs() const;
+  // In `seen_running`: the move ended before the guest's files were on this host's disk. Its proof
+  // would let the source erase its own, so only the guest's next host may show that.
+  static constexpr uint32_t kWithholdsProof = 2;
 };
 
 }  // namespace ferry::migration

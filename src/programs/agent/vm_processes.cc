@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
+#include <sstream>
 
 #include "base/files.h"
 #include "base/units.h"
@@ -69,23 +71,58 @@ uint64_t sum_in_status(const fs::path& process, std::initializer_list<std::strin
   return kib * kKiB / kPageBytes;
 }
 
-// QEMU takes `-m 512`, `-m 1.5G` or `-m size=4194304k,slots=2`. For any other VM, all the private
-// memory that its process has mapped stands for its RAM.
-uint64_t count_pages(const fs::path& process, const std::string& arguments) {
-  constexpr std::string_view kKey = "size=";
+// Such as 512, 1.5G or 4194304k. Zero unless it is a size that a VM can have.
+uint64_t read_pages(const char* text, char default_unit) {
   constexpr std::string_view kUnits = "BKMGT";
   constexpr double kMostBytes = 0x1p46;
-  const std::string value = value_of(arguments, "-m");
-  const size_t key = value.find(kKey);
   char* unit = nullptr;
-  const double number =
-      std::strtod(&value[key == std::string::npos ? 0 : key + kKey.size()], &unit);
-  const size_t power =
-      kUnits.find(static_cast<char>(std::toupper(static_cast<unsigned char>(*unit))));
-  const double bytes =
-      std::ldexp(number, 10 * (power == std::string::npos ? 2 : static_cast<int>(power)));
-  if (bytes > 0 && bytes < kMostBytes) return static_cast<uint64_t>(bytes) / kPageBytes;
-  return sum_in_status(process, {"\nVmData:"});
+  const double number = std::strtod(text, &unit);
+  size_t power = kUnits.find(static_cast<char>(std::toupper(static_cast<unsigned char>(*unit))));
+  if (power == std::string::npos) power = kUnits.find(default_unit);
+  const double bytes = std::ldexp(number, 10 * static_cast<int>(power));
+  return bytes > 0 && bytes < kMostBytes ? static_cast<uint64_t>(bytes) / kPageBytes : 0;
+}
+
+// Of an option in the form `a=1,b=2`, or in JSON. Empty if it has none.
+std::string property_of(std::string option, const std::string& key) {
+  std::erase_if(option,
+                [](char any) { return any == '"' || any == ' ' || any == '{' || any == '}'; });
+  std::ranges::replace(option, ':', '=');
+  const size_t at = ("," + option).find("," + key + "=");
+  if (at == std::string::npos) return "";
+  const size_t begin = at + key.size() + 1;
+  return option.substr(begin, option.find(',', begin) - begin);
+}
+
+// `-m` leaves out the memory of devices, such as DIMMs.
+uint64_t count_pages_of_qemu(const std::string& arguments) {
+  constexpr uint64_t kDefaultPages = 128 * kMiB / kPageBytes;
+  const std::string memory = value_of(arguments, "-m");
+  const std::string size = property_of(memory, "size");
+  uint64_t pages =
+      memory.empty() ? kDefaultPages : read_pages((size.empty() ? memory : size).c_str(), 'M');
+  std::map<std::string, uint64_t> backends;
+  std::vector<std::string> of_devices;
+  std::istringstream words(arguments);
+  for (std::string last, word; std::getline(words, word, '\0'); last = word) {
+    if (last == "-object")
+      backends[property_of(word, "id")] = read_pages(property_of(word, "size").c_str(), 'B');
+    if (last == "-device") of_devices.push_back(property_of(word, "memdev"));
+  }
+  uint64_t in_backends = 0;
+  for (const auto& [id, its_pages] : backends) {
+    in_backends += its_pages;
+    if (std::ranges::count(of_devices, id) > 0) pages += its_pages;
+  }
+  return std::max(pages, in_backends);
+}
+
+// For any other VM, all the private memory that its process has mapped stands for its RAM.
+uint64_t count_pages(const fs::path& process, const std::string& program,
+                     const std::string& arguments) {
+  const uint64_t pages =
+      program.starts_with("qemu") || program == "kvm" ? count_pages_of_qemu(arguments) : 0;
+  return pages > 0 ? pages : sum_in_status(process, {"\nVmData:"});
 }
 
 uint64_t count_taken_pages(const fs::path& process) {
@@ -121,7 +158,7 @@ VmProcesses VmProcesses::find(const fs::path& root, bool only_own_network) {
     if (!is_hypervisor(program) || value_of(*arguments, "-machine").starts_with("none")) continue;
     const bool has_image = arguments->find("chardev=ferry,") != std::string::npos;
     all.found_.push_back({process, program, domain_in(*arguments),
-                          has_image ? 0 : count_pages(process, *arguments),
+                          has_image ? 0 : count_pages(process, program, *arguments),
                           count_taken_pages(process)});
   }
   if (error) all.doubt_ = "can't list the host's processes: " + error.message();

@@ -67,12 +67,16 @@ TEST_F(VmProcessesTest, OnlyTheUntouchedRamOfDomainsOutsideFerryIsCounted) {
 }
 
 TEST_F(VmProcessesTest, SoIsThatOfAVmWhichNoLibvirtLists) {
-  for (const auto& [words, mib] : {std::pair("qemu -m 512", 512),
-                                   {"qemu -m 1.5G", 1536},
-                                   {"qemu -m slots=2,size=8192k", 8},
-                                   {"qemu -m -1e99", 64},
-                                   {"firecracker", 64},
-                                   {"qemu -m 512 -mon chardev=ferry,mode=control", 0}}) {
+  for (const auto& [words, mib] :
+       {std::pair("qemu -m 512", 512),
+        {"qemu -m 1.5G", 1536},
+        {"qemu -m slots=2,size=8192k", 8},
+        {"qemu -m -1e99", 64},
+        {"firecracker", 64},
+        {"qemu", 128},
+        {"qemu -object memory-backend-ram,id=a,size=1G", 1024},
+        {R"(qemu -m 64 -object {"id":"a","size":2097152} -device pc-dimm,memdev=a)", 66},
+        {"qemu -m 512 -mon chardev=ferry,mode=control", 0}}) {
     start("10", words);
     ASSERT_TRUE(write_file(root / "proc/10/status", "\nVmData:\t65536 kB\nRssAnon:\t1024 kB\n",
                            Readers::kOwner));

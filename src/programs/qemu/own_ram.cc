@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <csignal>
+#include <span>
 
 #include "base/files.h"
 #include "programs/qemu/domain_xml.h"
@@ -53,6 +54,25 @@ libvirt::Connection end_at_stop_of(const std::string& domain, const HostSettings
 }
 
 }  // namespace
+
+// libvirt makes a snapshot the current one only when its revert has ended, so any may be meant.
+bool is_like_its_snapshot(const HostSettings& host, const std::string& domain) {
+  const Result<libvirt::Handle> found = libvirt::find(host.libvirt, domain);
+  const Result<std::string> live = found ? libvirt::live_xml(*found) : fail(found.error());
+  if (!live) return false;
+  virDomainSnapshot** listed = nullptr;
+  const int count = ::virDomainListAllSnapshots(found->get(), &listed, 0);
+  const auto shape = select(parse_xml(*live), "domain/memory | domain/devices/emulator");
+  bool is_like = false;
+  for (virDomainSnapshot* snapshot : std::span(listed, std::max(count, 0))) {
+    const Result<std::string> xml = libvirt::take(::virDomainSnapshotGetXMLDesc(snapshot, 0));
+    is_like |=
+        xml && select(parse_xml(*xml), "*/domain/memory | */domain/devices/emulator") == shape;
+    ::virDomainSnapshotFree(snapshot);
+  }
+  std::free(static_cast<void*>(listed));
+  return is_like;
+}
 
 Result<> allow(Keeper& keeper, const HostSettings& host, const std::string& domain) {
   const Fd listener(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));

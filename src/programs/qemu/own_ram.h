@@ -14,6 +14,8 @@ namespace ferry::qemu::own_ram {
 
 constexpr const char* kKeepersCommand = "keep-reverts";
 
+// False for a domain that has merely been started again, with another size or emulator.
+bool is_like_its_snapshot(const HostSettings& host, const std::string& domain);
 Result<> allow(Keeper& keeper, const HostSettings& host, const std::string& domain);
 // For a domain that has been given an image.
 void withdraw(const std::string& domain);

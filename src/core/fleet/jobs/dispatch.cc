@@ -381,7 +381,8 @@ class Survey {
   // Gives the digest of the host's kind. Hosts of one kind refuse the same VMs for their names.
   uint64_t note_namesakes(const Host& host) {
     uint64_t digest = *host.hypervisor_digest;
-    for (const Vm* vm : refused_for_their_names(model_, host)) {
+    if (!refusals_.contains(&host)) return digest;
+    for (const Vm* vm : refusals_.at(&host)) {
       namesakes_[vm].push_back(host.index_in_plan);
       digest += std::hash<std::string>{}(vm->spec->vm());
     }
@@ -508,6 +509,7 @@ class Survey {
   std::set<const Vm*> migrants_;
   std::vector<const Vm*> by_name_;
   HostKinds kinds_;
+  const Refusals refusals_ = find_refusals(model_);
   std::map<const Vm*, std::vector<Index>> namesakes_;  // the hosts that keep one
   bool has_pools_ = false;
   RuleLayout rules_{layout};

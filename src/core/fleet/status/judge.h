@@ -76,6 +76,7 @@ class Judge {
   void describe(const Vm& vm, Verdict& verdict) const;
 
   // judge_hosts.cc
+  std::string keeps_only_files(const Host& host) const;
   std::string explain_state(const Host& host) const;
   void count_guests(const Host& host, HostStatus& status) const;
   api::HostState state_of(const Host& host, const HostStatus& status) const;

@@ -69,6 +69,7 @@ HostStatus Judge::status_of(const Host& host) const {
                      (!report.stays_closed() || host.may_open_though_safe());
   const bool may_reopen = status.reopening || seen.as_of < intent.reopened_at;
   status.blocker = wire::reboot_blocker(report);
+  if (status.blocker.empty()) status.blocker = keeps_only_files(host);
   status.has_unknown_domains = report.census().domains_size() > 0;
   status.says_safe = status.blocker.empty() && report.safe_to_reboot() && !may_reopen;
   const bool has_turn = phase >= Phase::PATCHING && model_.recorded_batch >= host.visit().batch;
@@ -206,6 +207,21 @@ std::string Judge::explain_state(const Host& host) const {
   }
   if (host.report->guests_size() == 0) return "";
   return fmt::format("guests that need it: {}", host.report->guests_size());
+}
+
+std::string Judge::keeps_only_files(const Host& host) const {
+  for (const wire::GuestReport& image : host.report->guests()) {
+    const Vm* vm = image.lock().empty() ? nullptr : find(model_.vms(), image.spec().vm());
+    if (vm == nullptr || !vm->spec->has_machine()) continue;
+    for (const Copy& copy : observed(*vm).copies) {
+      const wire::GuestReport& later = copy.host->report->guests(copy.index);
+      if (!later.withholds_proof() || later.generation() != image.generation() + 1) continue;
+      return fmt::format(
+          "has the only saved TPM or UEFI variables of {}, until that VM moves on from {}",
+          vm->name(), copy.host->id);
+    }
+  }
+  return "";
 }
 
 // The source checks a completion proof itself (wire/proof.h), so nothing here has to be trusted.

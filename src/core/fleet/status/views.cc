@@ -4,6 +4,7 @@
 
 #include "core/fleet/jobs/blocked_hosts.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/model/namesakes.h"
 #include "core/fleet/status/concerns.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/reconciler.h"
@@ -199,6 +200,7 @@ api::Host view_of(const Model& model, const Host& host) {
     unknown.set_name(domain.name());
     unknown.set_memory_mib(to_mib(domain.pages()));
   }
+  for (const Vm* vm : refused_for_their_names(model, host)) view.add_namesakes(vm->name());
   if (const std::string why = why_never_empty(model, host); !why.empty()) {
     view.set_blocker(host.name() + " " + why);
   }

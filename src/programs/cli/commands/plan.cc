@@ -128,8 +128,9 @@ Exit print_inventory(Client& client, const Json& given) {
     return kept;
   };
   boost::json::object inventory = given.as_object();
-  inventory["hosts"] = list("/v1/hosts", {"id", "rack", "cell", "state", "memory_mib", "labels",
-                                          "unknown_domains", "blocker", "hypervisor_kind"});
+  inventory["hosts"] =
+      list("/v1/hosts", {"id", "rack", "cell", "state", "memory_mib", "labels", "unknown_domains",
+                         "blocker", "hypervisor_kind", "namesakes"});
   if (auto kinds = hypervisors_of(client.api(), inventory["hosts"].get_array()); !kinds.empty()) {
     inventory["hypervisors"] = std::move(kinds);
   }

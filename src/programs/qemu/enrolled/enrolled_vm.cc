@@ -22,6 +22,7 @@ namespace {
 
 constexpr Duration kTendInterval = 200ms;
 constexpr Duration kIntervalBeforeCommit = 5ms;  // nothing tells of a signal to a frozen process
+constexpr Duration kKeeperInterval = 1s;
 constexpr int kTriesToFreeze = 20;
 constexpr const char* kInterrupted =
     "its last handover was interrupted, and it has yet to run again";
@@ -342,6 +343,10 @@ Result<Duration> EnrolledVm::tend() {
   std::ignore = monitor_.read_events();
   if (qemu_.ram().is_gone()) return fail(explain_end());
   record_.on_alive(unix_time());
+  if (is_stopped && now() >= check_keeper_at_) {
+    check_keeper_at_ = now() + kKeeperInterval;
+    ram_keeper::start(ram_keeper_, domain_.host(), qemu_.pid());
+  }
   if (saved_state_) {
     std::ignore = qemu_.freeze();  // in case somebody has sent QEMU a SIGCONT
     if (life_.is_disturbed()) memory::set_run_mark(guest::kImageFd);

@@ -72,6 +72,7 @@ class EnrolledVm final : public Driver {
   RunRecord record_;
   ClockKeeper clock_;
   Keeper ram_keeper_;
+  Time check_keeper_at_;
   bool watches_domain_ = false;  // not in a handover that an earlier process began
   OpenedFiles opened_;
   std::string drives_;  // their summary when opened_ was made

@@ -31,7 +31,9 @@ void let_go_on(pid_t thread, int status) {
 }  // namespace
 
 void start(Keeper& keeper, const HostSettings& host, pid_t qemu) {
-  if (keeper.is_running() || !keeper.start({kKeepersCommand, std::to_string(qemu)}, host)) return;
+  if (keeper.is_running() || number_in_status(qemu, "TracerPid") != 0 ||
+      !keeper.start({kKeepersCommand, std::to_string(qemu)}, host))
+    return;
   for (const Time give_up_at = now() + kTimeToStart;
        number_in_status(qemu, "TracerPid") == 0 && keeper.is_running() && now() < give_up_at;) {
     std::this_thread::sleep_for(1ms);
@@ -53,7 +55,8 @@ void serve(pid_t qemu) {
     }
     const auto phase = memory::ControlBlock::read_source_phase(Keeper::kControlBlockFd);
     const bool may_commit = phase == SourcePhase::kOffered && !is_exiting;
-    if (phase != SourcePhase::kCommitted && !may_commit) return;
+    const bool may_reopen = phase == SourcePhase::kKept && had_name;
+    if (phase != SourcePhase::kCommitted && !may_commit && !may_reopen) return;
     if (had_name && !Keeper::has_named_block()) return;
   }
 }

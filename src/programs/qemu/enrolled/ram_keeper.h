@@ -9,7 +9,7 @@ namespace ferry::qemu::enrolled::ram_keeper {
 
 constexpr const char* kKeepersCommand = "keep-ram";
 
-// Before the stop. It does nothing if QEMU can't be traced, as under a debugger.
+// From before the stop. It does nothing while QEMU is traced, by a keeper or a debugger.
 void start(Keeper& keeper, const HostSettings& host, pid_t qemu);
 // The keeper's whole work. It ends with the move.
 void serve(pid_t qemu);
