@@ -61,9 +61,9 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - An election can lose [a canary's slow moves, or a job's way through a full cell](what-an-election-forgets.md).
 - A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder.
 - A destination whose data disk hangs takes no real VM that has a definition.
-- A vCPU that is pinned to a set of CPUs may land on `reserved-cpus`. An abort after the Load may leave a qcow2's bitmaps marked as in use.
+- An abort after the Load may leave a qcow2's bitmaps marked as in use.
 - A leader that reaches the store, but none of its hosts, keeps its cell.
-- `./dev stock` has not run with the new guard of an enrolled VM's disks, or the new libvirt hook.
+- `./dev stock` has run [only in part](real-vm-suspicions.md#stock-hosts). The tests of created VMs have not been run over enrolled ones.
 
 ## Settled about figures and events
 *2027-01-09*

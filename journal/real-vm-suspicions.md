@@ -38,6 +38,7 @@
 | A destination whose data disk hangs takes no VM | True. The VM stays where it runs |
 | A change is confirmed just after `ferry-qemu` and its keeper have died | True, for up to a second, on a domain that is off |
 | Features in MSRs go unchecked; `placement='auto'` binds late; unknown domains' pins are not counted | Not tried. The first two need real hardware |
+| Listing block nodes crashes QEMU 7.2 at the end of a pull | The pull must begin and end between two commands that follow each other at once. Not tried |
 | An agent or a VM of 0.3 loses a change or a destroy | That code can't be mended |
 
 ## libvirt's results
@@ -50,3 +51,7 @@
 | three defines in `Domain` | The definition stays owed, and the next look tries again |
 | the undefine in `Leftovers` | The definition can't be started, and the VM's next arrival replaces it |
 | `virConnectGetVersion` | The version is only shown, and is asked again in a minute |
+
+## Stock hosts
+Debian 13 ran the package of `4d1b1118`, on a busy machine. The steps up to `enrol` passed under AppArmor, with the keepers of the monitor and of the RAM. `enrol` was run in two parts, since its wait for a guess at a reboot was out of date.
+`evacuate` failed: its first move was aborted because the guest did not answer its agent in time, and not for the copied disk. The load is the likely cause. `qualify` and `nest` have not run.
