@@ -16,6 +16,8 @@ constexpr Duration kFollowInterval = 250ms;
 // long. It waits first because every controller may be missing the same store, and TLS handshakes
 // are costly.
 constexpr Duration kStayWithoutStore = 2s;
+// Longer than any host takes to follow a leader that it can reach.
+constexpr Duration kTimeToReachLeader = 10s;
 constexpr uint64_t kLongestChallenge = uint64_t{1} << 32;
 
 uint32_t share_of_fleet(uint32_t ceiling, const Leadership& leadership, const CellId& cell) {
@@ -108,6 +110,9 @@ void CellWorker::follow_leadership() {
                    share_of_fleet(services_.options.max_in_flight, *leadership_, cell_));
   }
 
+  if (moved) leader_named_at_ = now();
+  watch_reach();
+
   if (has_store) return;
   for (const auto& [host, caller] : callers_) {
     if (now() - caller.since > kStayWithoutStore)
@@ -115,9 +120,26 @@ void CellWorker::follow_leadership() {
   }
 }
 
+// A leader that no host reaches gives its cell up, but only if another controller would do better.
+void CellWorker::watch_reach() {
+  const Time long_ago = now() - kTimeToReachLeader;
+  services_.election.note_stranded(
+      cell_,
+      !leader_address_.empty() && leader_named_at_ < long_ago &&
+          std::ranges::any_of(callers_, [&](auto& one) { return one.second.since < long_ago; }));
+  if (!leader_ || !callers_.empty()) reached_at_ = now();
+  const auto has_our_hosts = [&](const auto& other) {
+    return std::ranges::count(other.second.stranded_cells(), cell_.value) > 0;
+  };
+  if (reached_at_ >= long_ago || std::ranges::none_of(leadership_->heartbeats, has_our_hosts))
+    return;
+  services_.election.give_up_unreached(cell_, leader_->term());
+  end_leading(leader_->term(), "its hosts reach only other controllers");
+}
+
 void CellWorker::begin_leading(const Leadership::Leader& leader) {
   leader_ = std::make_shared<CellLeader>(
-      services_, loop_, store_loop_, cell_, leader,
+      services_, loop_, store_loop_, disk_loop_, cell_, leader,
       CellLeader::Hooks{.on_loaded = [this] { greet_all(); },
                         .send_orders = std::bind_front(&CellWorker::send_orders, this),
                         .on_over = std::bind_front(&CellWorker::end_leading, this)});

@@ -6,6 +6,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "base/clock.h"
 #include "base/mutex.h"
 #include "io/net/channel.h"
 #include "programs/controller/cells/cell_leader.h"
@@ -51,6 +52,7 @@ class CellWorker {
   };
 
   void follow_leadership();
+  void watch_reach();
   void begin_leading(const Leadership::Leader& leader);
   void end_leading(Term spent, const std::string& reason);
   void sign_term(const Leadership::Leader& leader);
@@ -67,6 +69,7 @@ class CellWorker {
   const CellId cell_;
   net::EventLoop loop_;
   net::EventLoop store_loop_;
+  net::EventLoop disk_loop_;
 
   // The rest belongs to loop_.
   net::Timer timer_{loop_};
@@ -74,6 +77,8 @@ class CellWorker {
   std::string leader_address_;  // empty unless another controller leads
   std::shared_ptr<CellLeader> leader_;
   Term spent_;
+  Time leader_named_at_;
+  Time reached_at_ = now();  // by a host, or when it last did not lead
   std::unordered_map<HostId, Caller> callers_;
   wire::TermProof term_proof_;
   std::shared_ptr<const void> signed_with_;  // the credentials' context, which a reload replaces

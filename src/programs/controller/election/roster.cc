@@ -98,11 +98,19 @@ std::vector<CellId> Roster::cells_to_claim(const std::string& controller) const 
   auto cells = cells_of_the_living();
   std::erase_if(cells,
                 [&](const auto& one) { return members_.at(one.first).heartbeat.stands_aside(); });
+  // All must pick the same controller, and one of 0.4 knows nothing of this.
+  const bool all_know = std::ranges::all_of(cells, [&](const auto& one) {
+    return members_.at(one.first).heartbeat.is_after_release_4();
+  });
   std::vector<CellId> ours;
   for (const auto& [cell, entry] : cells_) {
     if (holder(entry) != nullptr || cells.empty()) continue;
-    auto& [name, led] =
-        *std::ranges::min_element(cells, {}, [](const auto& pair) { return pair.second.size(); });
+    auto& [name, led] = *std::ranges::min_element(cells, {}, [&, &cell = cell](const auto& pair) {
+      const Heartbeat& said = members_.at(pair.first).heartbeat;
+      const bool is_last_resort = all_know && said.lacked_hosts() &&
+                                  std::ranges::count(said.stranded_cells(), cell.value) == 0;
+      return std::pair(is_last_resort, pair.second.size());
+    });
     led.push_back(cell);
     const bool must_wait = entry.record.controller() != controller && may_have_lease(entry);
     if (name == controller && !must_wait) ours.push_back(cell);
@@ -117,6 +125,7 @@ std::optional<CellId> Roster::cell_to_give_up(const std::string& controller) con
   const bool uneven = std::ranges::any_of(cells, [&](const auto& pair) {
     return pair.second.size() + 2 <= ours.size() &&
            !members_.at(pair.first).heartbeat.stands_aside() &&
+           !members_.at(pair.first).heartbeat.lacked_hosts() &&
            members_.at(pair.first).alive_for >= kSteadyAfter;
   });
   if (!all_led || !uneven) return std::nullopt;

@@ -20,6 +20,14 @@ class RosterTest : public testing::Test {
     put(store::keys::kControllers + controller, heartbeat);
   }
 
+  void lack_hosts(const std::string& controller, bool lacks) {
+    Heartbeat heartbeat;
+    heartbeat.set_is_after_release_4(true);
+    heartbeat.set_lacked_hosts(lacks);
+    (*heartbeat.mutable_highest_terms())["a"] = 0;
+    put(store::keys::kControllers + controller, heartbeat);
+  }
+
   void put_leader(const std::string& controller, const std::vector<std::string>& cells) {
     LeaderRecord record;
     record.set_controller(controller);
@@ -100,6 +108,16 @@ TEST_F(RosterTest, ANewcomerIsGivenACellOnceItIsSteady) {
   put_leader("c1", {"c"});
   read_after(0s);
   EXPECT_EQ(roster.cell_to_give_up("c0"), std::nullopt);
+}
+
+TEST_F(RosterTest, AControllerThatLackedHostsLeadsOnlyIfNoOtherCan) {
+  lack_hosts("c0", true);
+  read_after(100ms);
+  EXPECT_THAT(roster.cells_to_claim("c0"), ElementsAre(CellId("a")));
+  lack_hosts("c1", false);
+  read_after(100ms);
+  EXPECT_THAT(roster.cells_to_claim("c0"), IsEmpty());
+  EXPECT_THAT(roster.cells_to_claim("c1"), ElementsAre(CellId("a")));
 }
 
 }  // namespace
