@@ -25,7 +25,8 @@ def check():
         system.run("nft", "-f", "-", script=f"table ip hole {{\n{chain}\n}}\n")
     fleet.release()
     if within(WATCH_S, lambda: fleet.feed.find("finished") or fleet.feed.find("switched")):
-        return None
+        if within(90, lambda: fleet.feed.find("finished")):
+            return None
     (move,) = fleet.get("migrations?vm=vm")["items"]
     return (
         f"after {WATCH_S} s, {move['pages_missing']} of 16384 pages are missing, the guest has stalled for "

@@ -9,6 +9,7 @@ Cause: Guest::on_userfault releases the memory only in the phase kCompleted, but
 
 import ctypes
 import os
+import signal
 
 from admitted_rig import CONTROL, HeldFleet, crash_agent, pid_of, runs_on, state_of
 from fleet import main, until, within
@@ -42,6 +43,8 @@ def check():
     trace(INTERRUPT, threads)
     if not CONTROL:
         forbid_taking_descriptors()
+        for keeper in fleet.hosts["r0h1"].keepers():
+            os.kill(keeper, signal.SIGKILL)
     crash_agent(fleet, "r0h1")
     fleet.release()
     within(8, lambda: fleet.get("migrations?vm=vm")["items"][0]["state"] == "completed")

@@ -44,6 +44,8 @@ def check():
     os.kill(old, signal.SIGKILL) if "process" in sys.argv else source.power_off()
     if "free" not in sys.argv:
         forbid_taking_descriptors()
+        for keeper in destination.keepers():
+            os.kill(keeper, signal.SIGKILL)
     if not CONTROL:
         crash_agent(fleet, "r0h1")
     within(4, lambda: fleet.feed.find("orphaned") or fleet.feed.find("ended"))

@@ -217,7 +217,7 @@ BUGS = [
     Bug(
         "changed-page-called-unchanged",
         "a comparison believes any digest",
-        [core("digests.cc", "is_known && table_.get()[page] == *digest", "is_known")],
+        [core("digests.cc", "is_known && table_[page] == *digest", "is_known")],
     ),
     Bug(
         "torn-provisional-copy",

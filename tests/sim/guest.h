@@ -93,6 +93,7 @@ class Guest final : public migration::SourceMemory {
   // The pages that its vCPUs wait for. Empty unless it runs.
   std::vector<uint64_t> blocked_on() const;
   // The kernel finds its writes, as in guest.proto. Otherwise each write sets its bit at once.
+  std::vector<uint64_t> digest_words;  // they outlast its agent
   bool sweeps() const { return sweeps_; }
   void race_with_agent(migration::PageRange range);
   bool awaits_pages() const { return registered_; }

@@ -11,6 +11,9 @@ constexpr Duration kMostRedialWait = 120ms;
 // time is up gets this much more, from the moment at which we notice.
 constexpr Duration kTimeToRead = 50ms;
 
+constexpr std::string_view kNoBulkLane = "a bulk lane did not connect";
+constexpr uint32_t kBulkFailuresToLeave = 2;
+
 uint64_t wire_bytes(const wire::LaneMessage& message) {
   return wire::kFrameHeaderBytes + message.ByteSizeLong();
 }
@@ -23,6 +26,10 @@ void Destination::on_channel_closed(Time now) {
   const bool failed_attempt = std::holds_alternative<Dialing>(channel_);
   const Duration wait =
       kLeastRedialWait + Duration(jitter_()) % (kMostRedialWait - kLeastRedialWait);
+  const bool only_bulk_failed =
+      std::holds_alternative<Agreed>(channel_) && pulls_final_pages() && !finder_.unanswered() &&
+      (last_failure() == kNoBulkLane || (last_failure() == kSilence && puller_.awaits_answers()));
+  if (only_bulk_failed && ++bulk_failures_ >= kBulkFailuresToLeave) finder_.on_bulk_lost(now);
   channel_ = Down{failed_attempt ? now + wait : now};
   resuming_ = resuming_ || !failed_attempt;
   if (phase() == DestinationPhase::kStarted && !interrupted_at_) interrupted_at_ = now;
@@ -47,7 +54,7 @@ void Destination::keep_channel(Time now) {
   if (const auto* agreed = std::get_if<Agreed>(&channel_);
       agreed && now >= agreed->lanes_due_at.value_or(Time::max()) && !is_congested(now)) {
     for (uint32_t lane = 1; lane < lanes_; ++lane) {
-      if (!has_lane(lane)) close_channel("a bulk lane did not connect", now);
+      if (!has_lane(lane)) close_channel(kNoBulkLane, now);
     }
   }
   if (const auto* down = std::get_if<Down>(&channel_)) {

@@ -9,6 +9,16 @@ constexpr uint64_t kPagesInReading = 2048;
 // Scattered pages take longer, and a blackout's few thousand should be shared by every reader.
 constexpr size_t kRangesInReading = 256;
 
+constexpr uint64_t kHeaderWords = 2;
+
+uint64_t offset_of_set(uint64_t index, uint64_t pages) {
+  return kHeaderWords + pages * std::tuple_size_v<Digest> + index * words_for(pages);
+}
+
+PageSet set_in(std::span<uint64_t> words, uint64_t index, uint64_t pages) {
+  return {words.subspan(offset_of_set(index, pages), words_for(pages)), pages};
+}
+
 bool is_full(const Reading& reading) {
   return reading.pages == kPagesInReading || reading.data.size() == kRangesInReading;
 }
@@ -21,13 +31,43 @@ std::span<Digest> SentDigests::next(size_t pages) {
   return std::span(digests_).subspan(taken, pages);
 }
 
-Digests::Digests(uint64_t pages, Table table)
-    : table_(std::move(table)), fresh_(pages), data_(pages), zeros_(pages), unread_(pages) {}
+Digests::Digests(uint64_t pages, std::span<uint64_t> words, Owned owned)
+    : owned_(std::move(owned)),
+      words_(words),
+      // Safe: a Digest is two words, and create() has checked that each page has them.
+      table_(reinterpret_cast<Digest*>(&words[kHeaderWords])),
+      fresh_(pages),
+      data_(set_in(words, 0, pages)),
+      zeros_(set_in(words, 1, pages)),
+      unread_(set_in(words, 2, pages)) {
+  if (words[0] == 0) return;
+  for (const PageRange& range : unread_.present(unread_.all())) {
+    data_.erase(range);
+    unread_.erase(range);
+  }
+}
+
+uint64_t Digests::words_needed(uint64_t pages) { return offset_of_set(3, pages); }
+
+bool Digests::are_current(std::span<const uint64_t> words, const Record& record) {
+  return words.size() >= kHeaderWords && words[0] == record.receiver && words[1] == record.epoch;
+}
 
 // The table takes memory only where it is written.
-std::unique_ptr<Digests> Digests::create(uint64_t pages) {
-  Table table(static_cast<Digest*>(std::calloc(pages, sizeof(Digest))), std::free);
-  return std::unique_ptr<Digests>(table ? new Digests(pages, std::move(table)) : nullptr);
+std::unique_ptr<Digests> Digests::create(uint64_t pages, std::span<uint64_t> words) {
+  Owned owned(nullptr, std::free);
+  if (words.empty()) {
+    owned.reset(static_cast<uint64_t*>(std::calloc(words_needed(pages), sizeof(uint64_t))));
+    if (!owned) return nullptr;
+    words = {owned.get(), words_needed(pages)};
+  }
+  FERRY_CHECK(words.size() == words_needed(pages));
+  return std::unique_ptr<Digests>(new Digests(pages, words, std::move(owned)));
+}
+
+void Digests::on_channel_opened(const Record& record) {
+  words_[0] = record.receiver;
+  words_[1] = record.epoch;
 }
 
 bool Digests::is_digested(uint64_t page) const {
@@ -60,8 +100,8 @@ std::shared_ptr<SentDigests> Digests::on_answer(const PageRanges& data, const Pa
   for (const PageRange& range : data) forget(range);
   if (data.empty() || !are_first_copies) return nullptr;
   for (const PageRange& range : data) {
+    unread_.insert(range);  // first, or the next agent could believe an older digest
     data_.insert(range);
-    unread_.insert(range);
   }
   auto digests = std::make_shared<SentDigests>(count_pages(data));
   frames_.push_back({data, digests});
@@ -73,7 +113,7 @@ bool Digests::take_if_read(const Frame& frame) {
   std::span<const Digest> rest = frame.digests->all();
   for (const PageRange& range : frame.pages) {
     // Safe: the range is inside the image, and the table has an entry for each page of that.
-    std::ranges::copy(rest.first(range.size()), table_.get() + range.begin);
+    std::ranges::copy(rest.first(range.size()), table_ + range.begin);
     rest = rest.subspan(range.size());
     unread_.erase(range);
   }
@@ -96,7 +136,7 @@ void Digests::on_channel_closed() {
 
 void Digests::plan(PageRange range, std::vector<Reading>& readings) {
   const auto with_room = [&]() -> Reading& {
-    if (readings.empty() || is_full(readings.back())) readings.push_back({.table = table_.get()});
+    if (readings.empty() || is_full(readings.back())) readings.push_back({.table = table_});
     return readings.back();
   };
   // A blackout has tens of thousands of single pages to plan.
@@ -128,7 +168,7 @@ PageRanges Digests::unchanged(const Reading& reading) const {
   for (const PageRange& range : reading.data) {
     for (uint64_t page = range.begin; page < range.end; ++page, ++digest) {
       const bool is_known = is_digested(page);
-      if (is_known && table_.get()[page] == *digest) append_range(same, {page, page + 1});
+      if (is_known && table_[page] == *digest) append_range(same, {page, page + 1});
     }
   }
   for (const PageRange& range : reading.zeros) {

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "core/migration/page_set.h"
+#include "core/migration/record.h"
 
 namespace ferry::migration {
 
@@ -42,12 +43,19 @@ struct Reading {
 // nothing has tracked the writes to its page.
 //
 // Promise 2: a page is known only if exactly one copy has been made since the destination had none.
-// Of two copies, nobody knows which it has kept. Nothing here survives the agent, and a page that
-// is not known is simply never found unchanged. It takes 16 bytes for each page of data.
+// Of two copies, nobody knows which it has kept. A page that is not known is simply never found
+// unchanged. It takes 16 bytes for each page of data.
 class Digests {
  public:
-  // Nothing if there is no memory for them.
-  static std::unique_ptr<Digests> create(uint64_t pages);
+  static uint64_t words_needed(uint64_t pages);
+  // Whether these words have seen every answer of that move. An agent that had no digests may have
+  // served it since, but only under a later epoch.
+  static bool are_current(std::span<const uint64_t> words, const Record& record);
+  // `words` outlast the agent, which may die between any two stores. They must be zeros, or
+  // current. Without them it takes memory of its own, and gives nothing if there is none.
+  static std::unique_ptr<Digests> create(uint64_t pages, std::span<uint64_t> words = {});
+
+  void on_channel_opened(const Record& record);
 
   // The destination has no copy of these pages, and none is on its way.
   void begin_copy(PageRange range);
@@ -62,20 +70,22 @@ class Digests {
   PageRanges unchanged(const Reading& reading) const;
 
  private:
-  using Table = std::unique_ptr<Digest, decltype(&std::free)>;
+  using Owned = std::unique_ptr<uint64_t, decltype(&std::free)>;
   struct Frame {
     PageRanges pages;
     std::shared_ptr<const SentDigests> digests;
   };
 
-  Digests(uint64_t pages, Table table);
+  Digests(uint64_t pages, std::span<uint64_t> words, Owned owned);
   uint64_t digested_word(uint64_t index) const { return data_.word(index) & ~unread_.word(index); }
   bool is_digested(uint64_t page) const;
   void forget(PageRange range);
   bool take_if_read(const Frame& frame);
   void take_read_frames();
 
-  Table table_;
+  Owned owned_;
+  std::span<uint64_t> words_;  // the receiver, the epoch, the table, data_, zeros_ and unread_
+  Digest* table_;
   // A page is in at most one of these three.
   PageSet fresh_;  // no copy has been made since begin_copy()
   PageSet data_;   // one has, with data

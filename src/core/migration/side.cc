@@ -89,7 +89,7 @@ void Side::watch_lanes(Time now) {
     std::optional<Lane>& lane = lanes_[index];
     if (!lane) continue;
     if (we_stalled) lane->heard_at = std::max(lane->heard_at, now - settings_.silence_limit / 2);
-    if (now >= give_up_at(index)) return close_channel("silence", now);
+    if (now >= give_up_at(index)) return close_channel(kSilence, now);
     if (now - lane->sent_at >= heartbeat_interval) {
       send(index, now).message.mutable_heartbeat()->set_ration_bytes_per_s(ration(now));
     }

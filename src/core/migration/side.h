@@ -68,6 +68,8 @@ class Side {
   bool ended() const { return ended_; }
 
  protected:
+  static constexpr std::string_view kSilence = "silence";  // a reason to close a channel
+
   Side(Record& record, wire::Role role, const Settings& settings, Time now);
 
   bool holds_bulk_back(Time now) const {

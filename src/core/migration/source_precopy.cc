@@ -9,10 +9,10 @@ constexpr Duration kBetweenHeldPasses = 2s;
 
 }  // namespace
 
-// An earlier agent's digests are gone, so its copies say nothing of the guest's pace.
-void Source::use_digests() {
+// The guest went on writing while there was no agent, which says nothing of its pace.
+void Source::use_digests(std::span<uint64_t> words) {
   if (spec().mode() != wire::HYBRID || phase() != SourcePhase::kOffered) return;
-  server_.keep_digests();
+  server_.keep_digests(words);
   if (record_.data_pages > 0) precopy_.on_hindered();
 }
 

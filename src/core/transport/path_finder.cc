@@ -56,6 +56,7 @@ constexpr Duration kLongestTrickle = 5s;
 constexpr uint32_t kMostTrickleDoublings = 4;
 // On a starved link a relief's handshakes take the place of pages that guests are waiting for.
 constexpr Duration kLongerWhileStarved = 30s;
+constexpr Duration kSuspicionLasts = 60s;
 
 // Whether a connection on this path shows if large packets cross its network.
 bool tests_size(Path path) { return !path.small_segments && !path.is_forwarded(); }
@@ -153,6 +154,13 @@ void PathFinder::on_dial_done() {
   if (tests_size(path_)) stalled_since_[path_.fallback].reset();
 }
 
+void PathFinder::on_bulk_lost(Time now) { size_suspected_until_ = now + kSuspicionLasts; }
+
+bool PathFinder::is_refuge(Path path) const {
+  return size_suspected_until_ && tests_size(path_) && path.small_segments &&
+         path.fallback == path_.fallback;
+}
+
 void PathFinder::remember_wait(Duration wait, Time now) {
   const double kept = std::exp2(-to_seconds(now - longest_wait_at_) / to_seconds(kWaitHalfLife));
   longest_wait_ = std::clamp(from_seconds(to_seconds(longest_wait_) * kept),
@@ -218,6 +226,7 @@ Time PathFinder::wanted_at(Path path) const {
     return channel_.has_lane ? std::max(overdue_at(path), doubted_at(path)) : Time::max();
   if (path.is_forwarded()) return std::min(forwarder_wanted_at(path), relief_wanted_at(path));
   Time at = Time::min();
+  if (is_refuge(path)) return at;
   if (path.small_segments) {
     const std::optional<Time>& stalled = stalled_since_[path.fallback];
     const Duration stall = channel_.is_overworked ? kStallWhileOverworked : kStall;
@@ -293,6 +302,7 @@ Time PathFinder::timeout_at(const Candidate& candidate) const {
 PathFinder::Effects PathFinder::poll(const Channel& channel, Time now) {
   channel_ = channel;
   judge_forwarder(now);
+  if (now >= size_suspected_until_) size_suspected_until_.reset();
   if (asked_at_ && now - *asked_at_ >= kLeastPatience) troubled_at_ = now;
   for (Candidate& candidate : candidates_) {
     const Time wanted = wanted_at(candidate.path);
@@ -326,12 +336,15 @@ std::optional<PathFinder::Choice> PathFinder::choice(Time now) const {
   const Duration steady_time = kSteadyTime * (1 << doublings);
   for (const auto& [path, probe, retry_at, timeouts] : candidates_) {
     if (!probe || !probe->proved_at || probe->waiting_since) continue;
-    if (now >= relief_wanted_at(path)) return Choice{probe->id, path, true, probe->padding};
+    if (now >= relief_wanted_at(path) || is_refuge(path)) {
+      return Choice{probe->id, path, true, probe->padding};
+    }
     const bool is_better = path.is_better_than(path_);
     const Time due = is_better || path == path_ ? overdue_at(path) : wanted_at(path);
     if (now >= std::max(due, probe->trusted_at) && *probe->proved_at >= *asked_at_) {
       return Choice{probe->id, path, false, probe->padding};
     }
+    if (size_suspected_until_ && path_.small_segments && path.fallback == path_.fallback) continue;
     const bool clears_size = channel_.is_barred && path.fallback == path_.fallback;
     if (is_better && (clears_size || *probe->proved_at - probe->steady_since >= steady_time)) {
       return Choice{probe->id, path, true, probe->padding};

@@ -70,6 +70,9 @@ class PathFinder {
   void on_dial_done();
   // Pages have been installed, or the wait for them starts afresh.
   void on_progress(Time now) { progress_at_ = now; }
+  // Bulk lanes keep failing beside a sound urgent lane. No probe would show that, since probes are
+  // marked as urgent. So small segments are taken on suspicion, for a while.
+  void on_bulk_lost(Time now);
   bool unanswered() const { return asked_at_.has_value(); }
 
   bool wants(LaneId probe) const;
@@ -114,6 +117,7 @@ class PathFinder {
     uint64_t goal;
   };
 
+  bool is_refuge(Path path) const;
   void judge_forwarder(Time now);
   Candidate* find(LaneId probe);
   bool is_congested(Path path) const;
@@ -158,6 +162,7 @@ class PathFinder {
   uint32_t returns_ = 0;  // to a better path, lately
   Time returned_at_;
   std::optional<Stay> stay_;
+  std::optional<Time> size_suspected_until_;
   uint32_t reliefs_ = 0;  // of one forwarder by another, since the channel was last direct
 };
 

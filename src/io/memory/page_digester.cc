@@ -14,7 +14,7 @@ constexpr std::array<unsigned char, 12> kNonce{};
 
 }  // namespace
 
-Result<std::shared_ptr<const PageDigester>> PageDigester::create() {
+Result<std::shared_ptr<const PageDigester>> PageDigester::create(std::span<std::byte> kept_key) {
   static std::atomic<uint64_t> made = 0;
   const std::shared_ptr<PageDigester> digester(new PageDigester);
   digester->id_ = ++made;
@@ -23,6 +23,12 @@ Result<std::shared_ptr<const PageDigester>> PageDigester::create() {
       RAND_priv_bytes(digester->key_.data(), static_cast<int>(digester->key_.size())) != 1) {
     return fail("OpenSSL can't make a key for digests");
   }
+  if (kept_key.empty()) return digester;
+  FERRY_CHECK(kept_key.size() == kKeyBytes);
+  const auto key = std::as_writable_bytes(std::span(digester->key_));
+  if (std::ranges::count(kept_key, std::byte{0}) == kKeyBytes)
+    std::ranges::copy(key, kept_key.begin());
+  std::ranges::copy(kept_key, key.begin());
   return digester;
 }
 

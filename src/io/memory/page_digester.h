@@ -7,12 +7,15 @@
 
 namespace ferry::memory {
 
-// Takes digests of pages: GMAC with AES-128, under a random key that never leaves this object. Two
+// Takes digests of pages: GMAC with AES-128, under a random key that never leaves the agent. Two
 // different pages get the same digest with a chance of about 2^-120, whatever a guest writes. That
 // rests on nobody seeing a digest, so none may be sent or logged. Thread-safe.
 class PageDigester {
  public:
-  static Result<std::shared_ptr<const PageDigester>> create();
+  static constexpr size_t kKeyBytes = 16;
+
+  // `kept_key`, if given, has an earlier key. If it is all zeros, it is given the new one.
+  static Result<std::shared_ptr<const PageDigester>> create(std::span<std::byte> kept_key = {});
   PageDigester(const PageDigester&) = delete;
   ~PageDigester();
 
@@ -25,7 +28,7 @@ class PageDigester {
   PageDigester() = default;
 
   uint64_t id_ = 0;
-  std::array<unsigned char, 16> key_{};
+  std::array<unsigned char, kKeyBytes> key_{};
   EVP_CIPHER* cipher_ = nullptr;
 };
 

@@ -13,7 +13,7 @@ ferry_program(ferry-agent
   domain_lister.cc qemu_query.cc reserving_mark.cc retired_lanes.cc runtime.cc state_file.cc write_watch.cc
   guest_placement.cc nodes.cc
   enrolled_guest.cc vm_processes.cc
-  page_reader.cc preflight.cc confiner.cc
+  page_reader.cc preflight.cc confiner.cc keeper.cc
   LINKS ferry_fast_gcm ferry_guest ferry_host ferry_lanes ferry_memory ferry_outcome_files ferry_agent_options
         prometheus-cpp::core seccomp)
 

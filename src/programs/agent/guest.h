@@ -71,6 +71,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   host::MigrationPtr make_inbound() override;
   void introduce_to(host::Migration& inbound) override;
   void owe_room_until_attached();
+  void claim_kept_files();
   void set_memory(std::unique_ptr<memory::GuestMemory> memory);
   void make_link(wire::GuestStatus status);
   void reserve_holes();
@@ -109,10 +110,12 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   std::shared_ptr<const memory::ControlBlock> block_;
   std::optional<memory::Ledger::Account> early_debt_;  // stands for its image's until then
   std::optional<memory::Userfault> faults_;            // until the destination takes it
-  std::shared_ptr<GuestLink> link_;                    // once it has attached
-  bool will_attach_ = false;                           // attach_without_answer() is due
-  bool reserved_ = false;  // its image has all of its memory, or is being given it
-  int fatal_signal_ = 0;   // of its last process, if known
+  Keeper::Kept kept_faults_;                           // while it arrives
+  Keeper::Kept kept_digests_;        // by the last agent, until its source takes them
+  std::shared_ptr<GuestLink> link_;  // once it has attached
+  bool will_attach_ = false;         // attach_without_answer() is due
+  bool reserved_ = false;            // its image has all of its memory, or is being given it
+  int fatal_signal_ = 0;             // of its last process, if known
   std::optional<bool> is_marked_unstarted_;
   bool truncated_ = false;  // it truncated its image, and has been killed
   Time revived_at_;

@@ -59,9 +59,11 @@ def leftovers(host):
     guests = host.guests()
     pids = {each for _, _, pid in guests for each in (pid, image_holder(pid)) if each}
     pids |= _domain_lister(host)
+    keeper = set(host.keepers()) & _children(host.process.pid)
     daemons = {host.process.pid, host.libvirt and host.libvirt.process.pid}
-    found = [f"process {pid}" for pid in set(host.pids()) - pids - daemons]
-    found += [f"zombie {pid}" for pid in _children(host.process.pid) - pids]
+    found = [f"process {pid}" for pid in set(host.pids()) - pids - daemons - keeper]
+    found += [f"zombie {pid}" for pid in _children(host.process.pid) - pids - keeper]
+    found += [f"kept memory {name}" for pid in keeper for name in _nameless_files(pid)]
     in_use = {name for pid in pids for name in _nameless_files(pid)}
     found += [f"memory {name}" for name in _nameless_files(host.process.pid) - in_use]
     folders = collections.Counter(map(guest_in, (host.run_dir / "guests").iterdir()))
