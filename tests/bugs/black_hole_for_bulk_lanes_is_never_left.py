@@ -6,6 +6,8 @@ Breaks P12, Q15 and paths.md ("A bulk lane that hangs alone stalls no guest"). S
 Cause: only the urgent lane's pings make the PathFinder look elsewhere. A bulk lane's silence redials the same path.
 """
 
+import socket
+
 from admitted_rig import CONTROL, HeldFleet
 from fleet import main, within
 
@@ -21,6 +23,9 @@ def check():
     fleet.move("vm", "r1h0", mode="postcopy")
     which = f"ip saddr {fleet.hosts['r0h0'].place.address} {'' if CONTROL else 'ip dscp != ef'}"
     chain = f"chain hole {{ type filter hook input priority 0; {which} ip length > 1400 drop; }}"
+    with system.inside("r0h0"):  # or the filter would see small segments joined into large packets
+        for _, device in socket.if_nameindex():
+            system.run("ip", "link", "set", device, "gso_max_segs", "1")
     with system.inside("r1h0"):
         system.run("nft", "-f", "-", script=f"table ip hole {{\n{chain}\n}}\n")
     fleet.release()
@@ -29,7 +34,7 @@ def check():
             return None
     (move,) = fleet.get("migrations?vm=vm")["items"]
     return (
-        f"after {WATCH_S} s, {move['pages_missing']} of 16384 pages are missing, the guest has stalled for "
+        f"{move['pages_missing']} of 16384 pages are missing, the guest has stalled for "
         f"{move['stall_s']:.0f} s, {len(fleet.feed.find('switched'))} other paths were taken, "
         f"and the status ends: {fleet.concerns().strip().splitlines()[-1]}"
     )

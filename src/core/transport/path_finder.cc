@@ -227,6 +227,9 @@ Time PathFinder::wanted_at(Path path) const {
   if (path.is_forwarded()) return std::min(forwarder_wanted_at(path), relief_wanted_at(path));
   Time at = Time::min();
   if (is_refuge(path)) return at;
+  if (size_suspected_until_ && path_.small_segments && path.fallback == path_.fallback) {
+    return Time::max();
+  }
   if (path.small_segments) {
     const std::optional<Time>& stalled = stalled_since_[path.fallback];
     const Duration stall = channel_.is_overworked ? kStallWhileOverworked : kStall;
@@ -344,7 +347,6 @@ std::optional<PathFinder::Choice> PathFinder::choice(Time now) const {
     if (now >= std::max(due, probe->trusted_at) && *probe->proved_at >= *asked_at_) {
       return Choice{probe->id, path, false, probe->padding};
     }
-    if (size_suspected_until_ && path_.small_segments && path.fallback == path_.fallback) continue;
     const bool clears_size = channel_.is_barred && path.fallback == path_.fallback;
     if (is_better && (clears_size || *probe->proved_at - probe->steady_since >= steady_time)) {
       return Choice{probe->id, path, true, probe->padding};
