@@ -6,7 +6,7 @@
 
 **Cause.** The VM's XML was written, read and removed on the cell's own thread.
 
-**Fix.** Each cell has a thread for those files. Only the moves of real VMs wait for it.
+**Fix.** Each cell has a thread for those files. Only the moves of real VMs wait for it. A folder that fails is now an error: the files used to go to the working folder then.
 
 **Test.** `hung_temporary_folder_freezes_a_leader` in tests/bugs.
 

@@ -24,8 +24,9 @@ void DomainFiles::write(net::EventLoop& disk, const std::string& offer,
 }
 
 Result<> DomainFiles::save() {
-  std::error_code shows_below;
-  std::string folder = std::filesystem::temp_directory_path(shows_below) / "ferry-domain.XXXXXX";
+  std::error_code error;
+  std::string folder = std::filesystem::temp_directory_path(error) / "ferry-domain.XXXXXX";
+  if (error) return fail("can't use the temporary folder: " + error.message());
   if (::mkdtemp(folder.data()) == nullptr) return fail_with_errno("can't make " + folder);
   folder_ = folder;
   const wire::DomainXml xml = wire::xml_in_offer(offer_);
