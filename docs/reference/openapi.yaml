@@ -398,7 +398,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: "A viewer may GET and ask for dry runs. Only an admin may delete a guest or declare a host dead."}
+    token: {type: http, scheme: bearer, description: "A viewer may GET and ask for a job's dry run. Only an admin may create or enrol a real VM, delete a guest, settle a conflict or declare a host dead."}
   parameters:
     id: {name: id, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 500}}
@@ -563,7 +563,7 @@ components:
           enum: [creating, running, migrating, stopped, unresponsive, shut_down, unknown, presumed_lost, lost, conflict, deleting, failed]
           description: >-
             `stopped` should be running, and its agent keeps trying; `unresponsive` does not answer its agent.
-            `shut_down` powered itself off; its memory is freed, and it can only be deleted.
+            `shut_down` powered itself off; its memory is freed, and it can be deleted or started again.
             `conflict`: hosts contradict each other about it, and it is left alone until it is settled.
             `presumed_lost` is a suspicion: its host is silent, only a restored backup names it, or its enrolment went before its domain was seen to come.
             `deleting` may wait for a silent host, which `reason` then names.

@@ -3,24 +3,20 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (10)
+## Open (7)
 | | |
 | --- | --- |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
-| [libvirt-plan-misses-a-namesake](libvirt-plan-misses-a-namesake.md) | a plan counts on a host whose old definition refuses a VM |
-| [libvirt-ram-keeper-ends-too-soon](libvirt-ram-keeper-ends-too-soon.md) | the keeper of an enrolled VM's RAM ends at a declaration, and is not replaced |
-| [libvirt-resized-vm-restarts-outside-ferry](libvirt-resized-vm-restarts-outside-ferry.md) | a resized VM with a snapshot runs outside Ferry after a quick destroy and start |
-| [libvirt-source-called-dead-can-never-be-emptied](libvirt-source-called-dead-can-never-be-emptied.md) | a source that was wrongly called dead after a failed flush keeps its image |
 | [host-without-landlock-draws-every-guest](memory-host-without-landlock-draws-every-guest.md) | a host that can start no model guest is chosen for each new one |
 | [hung-data-disk-refuses-every-guest](memory-hung-data-disk-refuses-every-guest.md) | while the disk above a host's data folder hangs, no model guest can move there |
 | [other-program-takes-a-sparse-guests-room](memory-other-program-takes-a-sparse-guests-room.md) | a partly touched guest's reservation is not safe from other programs |
-| [vms-bare-qemus-size-is-misread](vms-bare-qemus-size-is-misread.md) | the size of a bare QEMU with a DIMM, or with no `-m`, is misread |
+| [rolls-flapping-rack-loses-its-witness](rolls-flapping-rack-loses-its-witness.md) | a roll patches all of a flapping rack, and then halts for its flaps |
+| [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 
-## Partly fixed (7)
+## Partly fixed (6)
 | | |
 | --- | --- |
-| [B7](B07-hung-process-blocks-a-restarted-agent.md) | a restarted agent could not take charge of a guest whose process hung |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
@@ -28,7 +24,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (597)
+## Fixed (614)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -37,6 +33,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B4](B04-cancel-reopens-a-safe-host.md) | a cancellation reopened a host that had been called safe to reboot |
 | [B5](B05-deletion-by-name.md) | deleting a guest by its name destroyed another guest |
 | [B6](B06-refusal-is-forgotten.md) | an agent's restart erased its refusal, and a guest that had never started was lost |
+| [B7](B07-hung-process-blocks-a-restarted-agent.md) | a restarted agent could not take charge of a guest whose process hung |
 | [B8](B08-clone-spends-a-proof.md) | a clone left its true host with an image that nothing could free |
 | [B8](B08-second-machine-destroys-a-split-guest.md) | a second machine with a host's key said that an image was gone, and a split guest was destroyed |
 | [B9](B09-patches-after-a-cancel.md) | patch commands started after their roll was cancelled |
@@ -193,7 +190,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [config-toml-is-read-as-ini](config-toml-is-read-as-ini.md) | a `#` inside quotes cut a command short, and the rest was run |
 | [controller-after-move-command-is-overtaken](controller-after-move-command-is-overtaken.md) | a guest's later moves overtook its after-move command |
 | [controller-hung-disk-freezes-the-api](controller-hung-disk-freezes-the-api.md) | a hung disk froze the API during an outage of the store |
+| [hung-temporary-folder-freezes-a-leader](controller-hung-temporary-folder-freezes-a-leader.md) | a before-move command's files were written on the cell's thread |
 | [controller-leader-without-a-move-command-skips-it](controller-leader-without-a-move-command-skips-it.md) | a new leader ignored the commands around moves |
+| [leader-without-hosts-keeps-its-cell](controller-leader-without-hosts-keeps-its-cell.md) | a leader that reached only the store kept its cell |
 | [controller-memory-grows](controller-memory-grows.md) | a controller's memory was still growing after half an hour of chaos |
 | [controller-misses-an-install](controller-misses-an-install.md) | a controller with old files kept a removed token and brought a retired authority back, and nothing said so |
 | [controller-old-store-forgets-a-patch](controller-old-store-forgets-a-patch.md) | a host was opened in mid-patch after its store had gone back |
@@ -241,6 +240,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [guest-second-run-untold](guest-second-run-untold.md) | a guest ran on both hosts, and its move stayed `completed` |
 | [guest-shortage-frees-an-image](guest-shortage-frees-an-image.md) | an agent that was short of descriptors or memory for a moment freed an image that a split guest needed |
 | [abort-gives-a-guest-back-to-a-dead-process](handover-abort-gives-a-guest-back-to-a-dead-process.md) | an abort lost a guest whose image had outlived its process |
+| [crash-repeats-a-precopy](handover-crash-repeats-a-precopy.md) | a crash of a source's agent sent again all that had been sent |
 | [guest-that-hung-as-its-move-ended-never-runs](handover-guest-that-hung-as-its-move-ended-never-runs.md) | a guest waited for ever for pages that had arrived |
 | [hung-load-with-a-dead-source-never-ends](handover-hung-load-with-a-dead-source-never-ends.md) | no request could end the move of a guest that hung as it loaded |
 | [restart-refuses-a-whole-guest-under-yama](handover-restart-refuses-a-whole-guest-under-yama.md) | a guest that had arrived whole was given back to a dead source |
@@ -421,13 +421,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-panic-is-called-a-shutdown](libvirt-panic-is-called-a-shutdown.md) | a VM that panicked was said to have shut itself down |
 | [libvirt-panic-unseen](libvirt-panic-unseen.md) | VMs that panicked on a patch were shown as running, and the roll completed |
 | [libvirt-panicked-vm-leaves-its-variables](libvirt-panicked-vm-leaves-its-variables.md) | a VM that panicked at its stop moved without its UEFI variables |
+| [libvirt-plan-misses-a-namesake](libvirt-plan-misses-a-namesake.md) | a plan counts on a host whose old definition refuses a VM |
 | [libvirt-plugged-disk-is-cached](libvirt-plugged-disk-is-cached.md) | a disk from a plain `virsh attach-disk` moved with the host's cache on |
 | [libvirt-power-off-loses-the-definition](libvirt-power-off-loses-the-definition.md) | a VM that powered off around its handover was defined on no host |
 | [libvirt-power-off-unseen](libvirt-power-off-unseen.md) | a VM that had powered off while libvirtd was down was shown as running |
+| [libvirt-ram-keeper-ends-too-soon](libvirt-ram-keeper-ends-too-soon.md) | the keeper of an enrolled VM's RAM ends at a declaration, and is not replaced |
 | [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
 | [libvirt-refusal-resets-the-monitor](libvirt-refusal-resets-the-monitor.md) | a refused `virsh start` could say "Invalid file descriptor" instead of Ferry's reason |
 | [libvirt-refused-start-is-called-a-loss](libvirt-refused-start-is-called-a-loss.md) | an enrolled domain whose start was refused was shown as lost |
+| [libvirt-resized-vm-restarts-outside-ferry](libvirt-resized-vm-restarts-outside-ferry.md) | a resized VM with a snapshot runs outside Ferry after a quick destroy and start |
 | [libvirt-resized-while-suspended](libvirt-resized-while-suspended.md) | a suspended VM could never move once its disk was grown, for a false reason |
 | [libvirt-resume-loses-writes](libvirt-resume-loses-writes.md) | `virsh resume` on a move's waiting copy made the moved VM lose disk writes |
 | [libvirt-revert-ends-a-vm](libvirt-revert-ends-a-vm.md) | `virsh snapshot-revert` ended a VM, or had a running one called lost |
@@ -447,6 +450,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-slow-reboot-stays-off](libvirt-slow-reboot-stays-off.md) | a VM that took over 5 minutes to obey `virsh reboot` was moved, and stayed off |
 | [libvirt-snapshot-at-arrival](libvirt-snapshot-at-arrival.md) | a snapshot just after a move was missing from the definition, or a rollback of it was undone |
 | [libvirt-snapshot-of-the-waiting-copy](libvirt-snapshot-of-the-waiting-copy.md) | a snapshot of a move's waiting copy split the VM from its definition |
+| [libvirt-source-called-dead-can-never-be-emptied](libvirt-source-called-dead-can-never-be-emptied.md) | a source that was wrongly called dead after a failed flush keeps its image |
 | [libvirt-stall-misses-asynchronous-faults](libvirt-stall-misses-asynchronous-faults.md) | under KVM a guest hung for 25 s, and its stall did not grow |
 | [libvirt-stall-with-spare-vcpus](libvirt-stall-with-spare-vcpus.md) | the stall of a VM with room for more vCPUs left out all its waits for pages |
 | [libvirt-suspend-after-a-disk-error](libvirt-suspend-after-a-disk-error.md) | `virsh suspend` was undone for a VM that an operator had once resumed after a full disk |
@@ -486,6 +490,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [returned-guests-move-stays-lost](returned-guests-move-stays-lost.md) | a guest came back after it was deleted as lost, and its move stayed `lost` |
 | [rolls-any-halt-keeps-a-hold](rolls-any-halt-keeps-a-hold.md) | a short silence closed every patched host of a roll whose window had closed |
 | [rolls-bad-patch-is-cleared-without-proof](rolls-bad-patch-is-cleared-without-proof.md) | a bad or untried patch was trusted again with no new evidence |
+| [rolls-booked-move-restarts-a-notice](rolls-booked-move-restarts-a-notice.md) | each hold of a roll started a guest's notice again |
 | [rolls-canary-is-discarded-as-its-guest-arrives](rolls-canary-is-discarded-as-its-guest-arrives.md) | a late report cost a canary its soak |
 | [rolls-canary-is-proven-by-a-suspended-vm](rolls-canary-is-proven-by-a-suspended-vm.md) | a VM that executed nothing proved a canary |
 | [rolls-canary-of-one-kind-loses-its-place](rolls-canary-of-one-kind-loses-its-place.md) | a second canary was patched if the hosts had kinds of hardware |
@@ -507,6 +512,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
 | [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |
 | [rolls-job-gives-up-on-room-that-is-briefly-away](rolls-job-gives-up-on-room-that-is-briefly-away.md) | a job said "fits nowhere" of a cell that was not steady |
+| [rolls-move-and-roll-await-each-other](rolls-move-and-roll-await-each-other.md) | a roll and a move of a `never_canary` guest waited for each other |
 | [rolls-never-canary-guest-goes-to-a-canary](rolls-never-canary-guest-goes-to-a-canary.md) | a guest with `never_canary` was the first on an unproven patch |
 | [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
 | [rolls-one-proof-opens-every-cell](rolls-one-proof-opens-every-cell.md) | one proven host let a host of every cell be patched |
@@ -556,6 +562,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-first-controller-pages-nothing-of-a-cut-off-cell](status-first-controller-pages-nothing-of-a-cut-off-cell.md) | a guest's loss was not paged while the first controller could not reach its leader |
 | [status-forgotten-shutdown](status-forgotten-shutdown.md) | a VM that had shut down is called lost once the store has gone back |
 | [status-gauge-after-a-failed-patch](status-gauge-after-a-failed-patch.md) | an agent's gauge called its host safe to reboot in the middle of a flash |
+| [status-hung-guest-is-blamed-on-the-write-tracker](status-hung-guest-is-blamed-on-the-write-tracker.md) | a hung guest's move failed as `writes_untracked` |
 | [status-image-confirms-an-old-loss](status-image-confirms-an-old-loss.md) | after a restore, a running guest was shown as lost because a host had its frozen image |
 | [status-job-metrics-go-back](status-job-metrics-go-back.md) | a running job's metrics fell when one cell's part of it ended |
 | [status-labels-after-a-restore](status-labels-after-a-restore.md) | a restore put old labels back on a guest that had moved since |
@@ -599,8 +606,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [init-overwrites-what-is-there](store-init-overwrites-what-is-there.md) | a second `ferry init` undid edits, and could replace the first tokens |
 | [store-large-disk](store-large-disk.md) | a store near 2 GiB never restarted |
 | [member-that-cannot-start-keeps-the-store-down](store-member-that-cannot-start-keeps-the-store-down.md) | one full tmpfs kept two sound members from forming the store |
+| [member-with-the-older-etcd-is-locked-out](store-member-with-the-older-etcd-is-locked-out.md) | a restore on a member with etcd 3.5 locked out those with 3.4 |
+| [moved-members-never-form-a-store](store-moved-members-never-form-a-store.md) | members whose addresses changed while the store was stopped never formed it again |
 | [store-no-keeper](store-no-keeper.md) | a member ran without its keeper of snapshots, and only logged that |
 | [old-store-prevails-over-a-store-of-one](store-old-store-prevails-over-a-store-of-one.md) | a store that was recovered with fewer members lost to the one that it had replaced |
+| [one-lost-disk-is-called-a-majority](store-one-lost-disk-is-called-a-majority.md) | one lost disk kept the store down, if a power cut came while another member caught up |
 | [store-one-members-word](store-one-members-word.md) | a controller took one checked member's word |
 | [store-overlapping-backups](store-overlapping-backups.md) | two backups to one file ruined it, though one said that it had saved the store |
 | [recover-advises-a-replaced-stores-disk](store-recover-advises-a-replaced-stores-disk.md) | with a damaged label, `recover` advised a disk from before the last restore |
@@ -608,6 +618,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [store-restore-with-a-slow-clock](store-restore-with-a-slow-clock.md) | a store that is restored under a slow clock gives way to the old one |
 | [status-passes-members-it-did-not-compare](store-status-passes-members-it-did-not-compare.md) | `status` exited with 0 beside a member whose records differed |
 | [store-of-five-confirms-on-two-disks](store-store-of-five-confirms-on-two-disks.md) | a store of five confirmed writes that only two disks held |
+| [two-restores-confirm-writes-at-once](store-two-restores-confirm-writes-at-once.md) | two members that were both restored confirmed writes in two stores |
 | [suite-audit-forgets-the-leaders-cut](suite-audit-forgets-the-leaders-cut.md) | the audit blamed a leader for presuming a loss too soon |
 | [suite-frozen-host-runs-on](suite-frozen-host-runs-on.md) | a move could finish on a host that the lab had frozen |
 | [suite-lab-starves](suite-lab-starves.md) | in a large fleet on a slow machine, the lab and the controllers got almost no CPU |
@@ -616,6 +627,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-linux-never-boots](suite-linux-never-boots.md) | the lab's Linux guest now and then hung as it booted |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
+| [black-hole-for-bulk-lanes-is-never-left](transport-black-hole-for-bulk-lanes-is-never-left.md) | a split guest stayed on a path that dropped its bulk lanes' large packets |
 | [restart-forgets-a-moves-route](transport-restart-forgets-a-moves-route.md) | a restarted destination dialled only what its first order had named |
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
 | [slow-forwarders-are-never-replaced](transport-slow-forwarders-are-never-replaced.md) | a split guest took turns among three slow forwarders |
@@ -623,6 +635,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [upgrade-going-back-breaks-a-host](upgrade-going-back-breaks-a-host.md) | going back to 0.3 could leave a host without its agent, or an enrolled VM unable to move |
 | [upgrade-leader-of-0-3](upgrade-leader-of-0-3.md) | a leader of 0.3 could not move an enrolled VM, and a job's failure went unannounced |
 | [upgrade-vm-restarts-on-an-older-agent](upgrade-vm-restarts-on-an-older-agent.md) | a VM that was started again on an agent of 0.4.0 was shown in conflict |
+| [vms-bare-qemus-size-is-misread](vms-bare-qemus-size-is-misread.md) | the size of a bare QEMU with a DIMM, or with no `-m`, is misread |
 | [many-long-xmls-silence-a-host](vms-many-long-xmls-silence-a-host.md) | a healthy host's report grew too long to send |
 | [vms-unlisted-vm-is-not-counted](vms-unlisted-vm-is-not-counted.md) | the RAM of a VM that no libvirt lists was taken for free |
 | [webhooks-files-differ-in-silence](webhooks-files-differ-in-silence.md) | one controller's narrower filter dropped a page for all |
