@@ -61,3 +61,16 @@ mid-recovery, and in hybrid mode resumed within 4.6 s. With eight vCPUs each, on
 ## What is left
 At 1.5 Mbit/s, or 19 kbit/s for each move, the slowest guest still waits 10.5 to 12.3 s. Pings then go unanswered for seconds, and the probes that follow add handshakes to the load.
 Reports and heartbeats take nearly half of that link. The next steps would be one connection for all the moves between two hosts, and reports that carry only changes.
+
+## The figures that 0.4 published
+The last row covers three runs, and the other ranges a dozen or more. The single figures are single runs on a busy machine.
+
+| moves | uplink, Mbit/s | kbit/s for each | seconds until the last guest ran again |
+| --- | --- | --- | --- |
+| 300 | 50 (`storm-thin-uplink.json`) | 167 | 1.1 |
+| 300 | 25 | 83 | 1.6 and 2.5 |
+| 40, two on each host | 3 (`storm-thin-wide.json`) | 75 | 3.5 to 5.8 |
+| 600 | 25 | 42 | 4.1 |
+| 80 | 3 (`storm-thinnest.json`) | 38 | 2.9 to 3.5 |
+| 300 | 10 | 33 | 4.7 |
+| 80 | 1.5 (`storm-too-thin.json`) | 19 | **9 to 11,** and a pre-copy resumed as late |
