@@ -1,7 +1,8 @@
 """A record, sorted for the rules to ask questions of.
 
 A write is *done* if it got a 2xx, *refused* if it got a 4xx, and otherwise *unsure*: it may then take effect at any time
-until PENDING_S after its client gave up. A rule blames Ferry only if no order of the overlapping requests explains an answer.
+until PENDING_S after its client gave up, but not after a later write about its subject (P102).
+A rule blames Ferry only if no order of the overlapping requests explains an answer.
 """
 
 import collections
@@ -24,7 +25,9 @@ def refused(call):
 
 def until(call):
     """The latest moment at which it can have taken effect. A try that the CLI gave up on must not act after the one that succeeded."""
-    return call["answered"] + PENDING_S * (not done(call))
+    if done(call):
+        return call["answered"]
+    return min(call["answered"] + PENDING_S, call.get("overtaken", math.inf))
 
 
 def last_done(calls, before):
@@ -38,6 +41,15 @@ def last_done(calls, before):
 def between(calls, start, end):
     """Those that may have taken effect in that time."""
     return [c for c in calls if not refused(c) and until(c) > start and c["asked"] < end]
+
+
+def rivals(calls, write, end):
+    """Those that may have taken effect after that acknowledged write, and by `end`."""
+    return [
+        c
+        for c in calls
+        if not refused(c) and c.get("gave_up", c["answered"]) > write["asked"] and c["asked"] < end
+    ]
 
 
 def in_order(views, rank):
@@ -89,6 +101,7 @@ class History:
             self.calls[call["op"]].append(call)
             self.calls[call["op"], call["subject"]].append(call)
             self.read(call)
+        self.note_overtaken_calls()
         self.lives, self.lives_on, self.faults = (collections.defaultdict(list) for _ in range(3))
         for life in sorted(self.entries["life"], key=lambda life: life["created"]):
             self.lives[life["vm"]].append(life)
@@ -114,6 +127,19 @@ class History:
         for id, views in self.views["job"].items():
             self.jobs[self.first_request(id).get("bandwidth_mbit")].append(id)
 
+    def note_overtaken_calls(self):
+        for ops in (("cordon", "uncordon"), ("pause", "resume", "change"), ("label",)):
+            for call in (c for op in ops for c in self.calls[op] if not done(c)):
+                call["overtaken"] = min(
+                    (
+                        later["answered"]
+                        for op in ops
+                        for later in self.calls[op, call["subject"]]
+                        if done(later) and later["asked"] > call["answered"]
+                    ),
+                    default=math.inf,
+                )
+
     def eras(self):
         """The history of each store. What an earlier store was told binds this one to nothing, but may still have its effect."""
         losses = self.entries["loss"]
@@ -132,6 +158,7 @@ class History:
                     calls.append(
                         call
                         | {"status": None, "exit": 3, "answered": math.inf, "answer": {"text": ""}}
+                        | {"gave_up": call["answered"]}
                     )
             era = History(
                 [
@@ -272,41 +299,52 @@ class History:
         )
 
     def harm(self, name, by=math.inf):
-        """Why the guest may be dead by then: `killed`; `upgrade`, which is no excuse; or None."""
-        found, line = None, self.line(name)
+        """Whether something that the guest needed may have been killed by then."""
+        line = self.line(name)
         for life in self.lives[name]:
-            host = life["host"]
-            for fault in self.deaths(life):
-                if fault["began"] > by:
-                    continue
+            for fault in (fault for fault in self.deaths(life) if fault["began"] <= by):
                 if life["incoming"] and not ran(life):
                     source = [one for one in line if one["generation"] == life["generation"] - 1]
                     if not any(
                         one["runs"][-1][1] is None or one["runs"][-1][0] > fault["landed"]
                         for one in source
                     ):
-                        return "killed"  # its source had stopped for good
+                        return True  # its source had stopped for good
                     continue
-                handed_over = any(
-                    one["generation"] > life["generation"] and one["runs"][0][0] < fault["began"]
-                    for one in line
-                )
-                if fault["kind"] == "power_off" or not handed_over:
-                    return "killed"
-                # The agent now holds the only copy of the unsent pages.
-                later = lambda kind: any(
-                    0 < f["began"] - fault["began"] < 60 and f["began"] < by
-                    for f in self.faults[kind, host]
-                )
-                down = any(
-                    f["began"] < fault["landed"] and f["ended"] + 1 > fault["began"]
-                    for k in ("crash", "restart")
-                    for f in self.faults[k, host]
-                )
-                if later("crash") or later("power_off") or down:
-                    return "killed"
-                found = "upgrade" if later("restart") else found
-        return found
+                if not (heir := self.heir(life, fault["began"])):
+                    return True
+                # Its image outlives both its process and its agent (P92), but not its host.
+                if any(
+                    0 <= cut["began"] - fault["began"] < 60
+                    and cut["began"] <= by
+                    and not self.had_every_page(heir, cut["began"])
+                    for cut in self.faults["power_off", life["host"]]
+                ):
+                    return True
+        return False
+
+    def heir(self, life, by):
+        """The process that had taken the guest over by then, if any."""
+        later = [one for one in self.line(life["vm"]) if one["generation"] > life["generation"]]
+        return later[0] if later and later[0]["runs"][0][0] < by else None
+
+    def had_every_page(self, life, by):
+        """It arrived whole (P155), or its move had been called completed."""
+        move = self.move_that_made(life)
+        return any(
+            view.item.get("whole") or (view.item["state"] == "completed" and view.answered < by)
+            for view in (self.views["migration"][move["id"]] if move else [])
+        )
+
+    def outlived(self, name, kind):
+        """Whether its old process was killed, with a fault of that kind on that agent then or soon after."""
+        return any(
+            fault["ended"] > kill["began"] and fault["began"] < kill["began"] + 60
+            for life in self.lives[name]
+            for kill in self.deaths(life)
+            if kill["kind"] != "power_off" and self.heir(life, kill["began"])
+            for fault in self.faults[kind, life["host"]]
+        )
 
     def work_given(self, host):
         """(when it was decided at the earliest, at the latest, what) for each guest that came to run there."""
@@ -446,14 +484,23 @@ def at_rest(h):
 def standing(h, op, undone_by, subject, start, end):
     """The last write of that kind that was acknowledged by `start`, unless another may have undone it by `end`."""
     call = last_done(h.calls[op, subject], start) if end < h.end else None
-    return (
-        call
-        if call
-        and not between(
-            [c for other in undone_by for c in h.calls[other, subject]], call["asked"], end
-        )
-        else None
-    )
+    others = [c for other in undone_by for c in h.calls[other, subject]]
+    return call if call and not rivals(others, call, end) else None
+
+
+def outlasts_a_lost_store(h, write, hosts, end):
+    """Whether the store was lost after that write, which those hosts must remember (P127).
+
+    Only the store has it if its answer says so, until a calm has let its host hear of it.
+    """
+    start = write["answered"]
+    losses = [loss["began"] for loss in h.entries["loss"] if start < loss["began"] < end]
+    if not losses or any(h.all_records_lost(host, write["asked"], end) for host in hosts):
+        return False
+    is_saved = write["via"] != "cli" and not write["answer"].get("only_in_store")
+    if is_saved and "mixed" not in h.fleet["extras"]:  # 0.3 answers before its host has it
+        return True
+    return any(start < calm["began"] and calm["ended"] < losses[0] for calm in h.entries["calm"])
 
 
 def held_by_jobs(h):

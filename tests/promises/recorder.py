@@ -71,6 +71,7 @@ SCENES = (
 EXTRAS = "late_request lost_store many_jobs real_vms defaults grey mixed policies".split()
 # Each of these is played after every calm.
 INTERLUDES = "long_hang crowd wrong_cell old_store dead_pair detour dead_source lone_image".split()
+INTERLUDES += ["dead_agent", "kept_cordon"]
 EXTRAS += INTERLUDES
 PARKING = (
     "r0h4",
@@ -1281,7 +1282,7 @@ class Recorder:
             else:
                 self.inject(kind, [host], seconds, **({"disk": disk} if kind == "crash" else {}))
 
-    def outlive(self, draw, restart_chance=0.5):
+    def outlive(self, draw, restart_chance=0.5, crash=False):
         """The process that a split guest left on its source dies, and that agent may then be upgraded."""
 
         def source():
@@ -1300,7 +1301,9 @@ class Recorder:
             with self.busy[process["host"]]:
                 with self.fault("kill_guest", [process["host"]], vm=process["vm"], pid=pid):
                     self.signal(pid, signal.SIGKILL)
-                if draw.random() < restart_chance:
+                if crash:
+                    self.inject("crash", [process["host"]], 0.5, disk="kept")
+                elif draw.random() < restart_chance:
                     time.sleep(0.1)
                     with self.fault("restart", [process["host"]]):
                         self.fleet.hosts[process["host"]].restart()
@@ -1712,6 +1715,29 @@ class Recorder:
         with self.alone(draw) as ready:
             if ready and self.hand_one_over(draw, "postcopy", max):
                 self.outlive(draw, restart_chance=1)
+
+    def dead_agent(self, draw):
+        """A split guest's old process is killed, and so is the agent that serves its image."""
+        with self.alone(draw) as ready:
+            if ready and self.hand_one_over(draw, "postcopy", max):
+                self.outlive(draw, crash=True)
+
+    def kept_cordon(self, draw):
+        """A host is cordoned, and its guests are labelled, just before the store is lost."""
+        with self.alone(draw) as ready:
+            if not ready:
+                return
+            host = max(self.boots, key=lambda host: (bool(self.guests_on(host)), draw.random()))
+            for vm in self.guests_on(host):
+                self.label(draw, vm)
+            self.order(draw, "host", host, "cordon", {"reason": f"cordon {next(self.serial)}."})
+            self.lose_store(draw)
+            self.shows(draw, 20, "host", host, "reachable", True)
+            request = self.new_guest(draw) | {"host": host}
+            self.insist(draw, "create", "vms", request["id"], request)
+            for noun in ("vm", "host"):
+                self.listing(draw, noun)
+            self.order(draw, "host", host, "uncordon")
 
     # The whole run
 

@@ -2,9 +2,18 @@
 
 import collections
 
-from tests.promises.history import History, completed, done, every_view, ran, refused, standing
+from tests.promises.history import (
+    PENDING_S,
+    History,
+    completed,
+    done,
+    every_view,
+    ran,
+    refused,
+    standing,
+)
 from tests.promises.judging import RULES
-from tests.promises.rules import jobs, rolls
+from tests.promises.rules import guests, jobs, rolls
 
 LIES = collections.defaultdict(list)
 
@@ -53,6 +62,37 @@ def lives_for(h, seconds):
     return [life for life in h.entries["life"] if life["last_seen"] > life["created"] + seconds]
 
 
+def lose(h, names):
+    """Such a guest makes no step at the end, or is gone though its deletion was refused."""
+    for name in names:
+        yield from ((p, {"steps": False}) for p in h.rest["processes"] if p["vm"] == name)
+        yield from ((call, {"status": 409}) for call in h.calls["delete", name] if done(call))
+
+
+def source_lost_power(h, source, destination):
+    """Its guest had arrived whole."""
+    move = h.move_that_made(destination) or {}
+    return move.get("whole") and any(fault["kind"] == "power_off" for fault in h.deaths(source))
+
+
+def overtaken(h, noun, op, undone_by):
+    """The views that follow a write which overtook an unsure request for the opposite."""
+    for id, view in every_view(h, noun):
+        if (write := standing(h, op, [undone_by], id, view.asked, view.answered)) and any(
+            not done(c) and not refused(c) and 0 < write["asked"] - c["answered"] < PENDING_S
+            for c in h.calls[undone_by, id]
+        ):
+            yield view
+
+
+def after_a_loss(h, noun, op, undone_by):
+    for id, view in every_view(h, noun):
+        if (write := standing(h, op, undone_by, id, view.asked, view.answered)) and any(
+            write["answered"] < loss["began"] < view.asked for loss in h.entries["loss"]
+        ):
+            yield view
+
+
 def prolonged_moves(h, ceiling):
     for job in list(h.views["job"]):
         moves = [move for move in h.moves_of(job) if move["state"] == "completed"]
@@ -87,9 +127,9 @@ lie(7)(
     )
 )
 lie(10)(lambda h: ((process, {"steps": False}) for process in untouched(h)))
-lie(11)(
-    lambda h: ((p, {"steps": False}) for p in h.rest["processes"] if h.harm(p["vm"]) == "upgrade")
-)
+lie(10)(lambda h: lose(h, (b["vm"] for a, b in h.handovers() if source_lost_power(h, a, b))))
+lie(11)(lambda h: lose(h, (name for name in list(h.lives) if h.outlived(name, "restart"))))
+lie(92)(lambda h: lose(h, (name for name in list(h.lives) if h.outlived(name, "crash"))))
 lie(13)(lambda h: ((call, {"status": 500}) for call in h.calls["show status"]))
 lie(14)(
     lambda h: (
@@ -207,6 +247,11 @@ lie(45)(
     lambda h: (
         (view.item, {"state": "in_service"})
         for view in while_standing(h, "host", "cordon", ["uncordon"])
+    )
+)
+lie(45)(
+    lambda h: (
+        (v.item, {"state": "in_service"}) for v in overtaken(h, "host", "cordon", "uncordon")
     )
 )
 lie(46)(lambda h: ((call, {"status": 409}) for call in h.calls["uncordon"] if done(call)))
@@ -356,6 +401,9 @@ lie(89)(
 )
 lie(90)(lambda h: ((view.item, {"state": "conflict"}) for view in views(h, "vm")))
 lie(95)(lambda h: ((call["value"], {"set": ["mark=0"]}) for call in h.calls["label"] if done(call)))
+lie(guests.a_label_outlasts_the_store)(
+    lambda h: ((v.item, {"labels": []}) for v in after_a_loss(h, "vm", "label", []))
+)
 lie(115)(lambda h: ((call, {"status": 404}) for call in h.calls["show vm"] if done(call)))
 lie(117)(lambda h: ((v.item, {"verification": {"result": "pending"}}) for v in views(h, "vm")))
 lie(125)(
@@ -371,6 +419,11 @@ lie(126)(
         for run in h.patches
         for call in h.calls["show host", run["host"]]
         if done(call) and run["began"] < call["asked"] < run["ended"]
+    )
+)
+lie(127)(
+    lambda h: (
+        (v.item, {"state": "in_service"}) for v in after_a_loss(h, "host", "cordon", ["uncordon"])
     )
 )
 lie(75)(

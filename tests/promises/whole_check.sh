@@ -1,5 +1,5 @@
 #!/bin/bash
-# Makes fifteen runs that together use every scene, five at a time, and then judges them together.
+# Makes twenty runs that together use every scene, five at a time, and then judges them together.
 # usage: tests/promises/whole_check.sh NUMBER FOLDER, after ./dev build programs
 # Each NUMBER gives other seeds. FOLDER gets the records and the logs.
 set -euo pipefail
@@ -39,6 +39,11 @@ done <<'RUNS'
 17 postcopy defaults,lost_store,detour --without declare_dead
 18 hybrid defaults,policies --without bad_firmware,failed_patch,declare_dead
 19 hybrid defaults,grey,real_vms,lost_store
+101 hybrid defaults,lost_store,kept_cordon,late_request
+102 postcopy dead_agent,dead_source --without declare_dead
+103 postcopy lost_store,kept_cordon,dead_agent
+104 hybrid defaults,dead_agent,dead_source --without declare_dead
+105 hybrid defaults,kept_cordon,dead_agent
 RUNS
 wait
 /usr/bin/python3 -m tests.promises --judge "$folder"/*.gz

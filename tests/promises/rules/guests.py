@@ -10,7 +10,9 @@ from tests.promises.history import (
     every_view,
     last_done,
     maybe_there,
+    outlasts_a_lost_store,
     ran,
+    rivals,
     there,
 )
 from tests.promises.judging import each, rule
@@ -325,9 +327,22 @@ def a_label_is_kept(h):
             deleted = between(h.calls["delete", name], call["asked"], view.answered)
             if deleted and h.called_dead(name, view.answered):
                 continue  # its record was deleted, and it came back with its host
-            later = between(h.calls["label", uid], call["asked"], view.answered)
+            later = rivals(h.calls["label", uid], call, view.answered)
             if not any(c["value"]["set"][0] in view.item.get("labels", []) for c in later):
                 yield "an acknowledged label is not shown", f"{name} got {call['value']['set'][0]} at {h.at(call['answered'])}, and has {view.item.get('labels')} {h.told(view)}"
+
+
+@rule(95, beyond_the_store=True)
+def a_label_outlasts_the_store(h):
+    for uid, view in [] if "mixed" in h.fleet["extras"] else every_view(h, "vm"):
+        name, call = h.name_of[uid], last_done(h.calls["label", uid], view.asked)
+        if not call or view.item["state"] != "running" or h.deletion_asked(name, view.answered):
+            continue
+        hosts = {life["host"] for life in h.lives[name] if life["last_seen"] > call["asked"]}
+        if outlasts_a_lost_store(h, call, hosts, view.answered) and h.counted():
+            later = rivals(h.calls["label", uid], call, view.answered)
+            if not any(c["value"]["set"][0] in view.item.get("labels", []) for c in later):
+                yield "a label was lost with the store", f"{name} got {call['value']['set'][0]} at {h.at(call['answered'])}, and has {view.item.get('labels')} {h.told(view)}"
 
 
 @rule(115, beyond_the_store=True)

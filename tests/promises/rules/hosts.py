@@ -10,7 +10,9 @@ from tests.promises.history import (
     held_by_jobs,
     is_closed,
     level_of,
+    outlasts_a_lost_store,
     ran,
+    rivals,
     standing,
     there,
 )
@@ -65,8 +67,7 @@ def a_cordon_is_kept(h):
         if cordon := standing(h, "cordon", ["uncordon"], host, view.asked, view.answered):
             h.counted()
             reasons = [
-                c["value"]["reason"]
-                for c in between(h.calls["cordon", host], cordon["asked"], view.answered)
+                c["value"]["reason"] for c in rivals(h.calls["cordon", host], cordon, view.answered)
             ]
             state, reason = view.item["state"], view.item.get("reason", "")
             wrong_reason = (
@@ -226,3 +227,19 @@ def safe_is_said_of_this_boot(h):
             first < f["began"] and f["landed"] < call["asked"] for f in h.faults["power_off", host]
         ):
             yield "a boot that had ended was called safe", f"{host} at {h.at(call['asked'])} by {call['via']}"
+
+
+@rule(127, beyond_the_store=True)
+def a_cordon_outlasts_the_store(h):
+    def remembered(host, start, end):
+        cordon = standing(h, "cordon", ["uncordon"], host, start, end)
+        return cordon and outlasts_a_lost_store(h, cordon, [host], end) and cordon
+
+    for host, view in every_view(h, "host"):
+        if (cordon := remembered(host, view.asked, view.answered)) and h.counted():
+            if view.item["state"] == "in_service":
+                yield "a cordon was lost with the store", f"{host} was cordoned at {h.at(cordon['answered'])}, and is in service {h.told(view)}"
+    for life in h.entries["life"]:
+        asked = min((c["asked"] for c in h.calls["create", life["vm"]]), default=0)
+        if not life["incoming"] and (cordon := remembered(life["host"], asked, life["created"])):
+            yield "a cordoned host got a guest from the next store", f"{life['host']} was cordoned at {h.at(cordon['answered'])}, and got {life['vm']} at {h.at(life['created'])}"

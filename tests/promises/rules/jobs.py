@@ -12,6 +12,7 @@ from tests.promises.history import (
     done,
     every_view,
     last_done,
+    rivals,
     standing,
     there,
 )
@@ -107,7 +108,7 @@ def a_change_is_kept(h):
             h.counted()
             allowed = [
                 c["value"]["bandwidth_mbit"]
-                for c in between(h.calls["change", job], call["asked"], view.answered)
+                for c in rivals(h.calls["change", job], call, view.answered)
             ]
             if (shown := view.item["request"].get("bandwidth_mbit")) not in allowed:
                 where = "several cells" if len(view.item.get("cells", [])) > 1 else "one cell"

@@ -77,7 +77,7 @@ def a_loss_is_exact(h):
             yield "the missing ranges don't add up to the missing pages", move["id"]
 
 
-def died_unharmed(h, harm):
+def died_unharmed(h):
     for name, steps, shown in at_rest(h):
         lost = [
             v
@@ -98,22 +98,31 @@ def died_unharmed(h, harm):
             and not h.booted_twice(name)
         ):
             by = min((v.answered for v in lost), default=math.inf)
-            if h.harm(name, by) == harm and not h.deletion_asked(name, by):
-                yield f"{name} last ran on {h.line(name)[-1]['host']} at {h.at(h.line(name)[-1]['last_access'])}, and is {shown and shown[0]['state'] or 'deleted'}"
+            if not h.harm(name, by) and not h.deletion_asked(name, by):
+                yield name, f"{name} last ran on {h.line(name)[-1]['host']} at {h.at(h.line(name)[-1]['last_access'])}, and is {shown and shown[0]['state'] or 'deleted'}"
 
 
 @rule(10, beyond_the_store=True)
 def only_a_kill_costs_a_guest(h):
     h.cases += sum(not h.harm(name) and not h.deletion_asked(name) for name, *_ in at_rest(h))
-    for example in died_unharmed(h, None):
+    for _, example in died_unharmed(h):
         yield "a guest is dead though nothing that it needed was killed", example
 
 
 @rule(11, beyond_the_store=True)
 def an_agents_restart_is_safe(h):
-    h.cases += sum(h.harm(name) == "upgrade" for name, *_ in at_rest(h))
-    for example in died_unharmed(h, "upgrade"):
-        yield "a planned restart of an agent lost a guest", example
+    h.cases += sum(h.outlived(name, "restart") for name, *_ in at_rest(h))
+    for name, example in died_unharmed(h):
+        if h.outlived(name, "restart"):
+            yield "a planned restart of an agent lost a guest", example
+
+
+@rule(92, beyond_the_store=True)
+def an_image_outlives_its_process_and_its_agent(h):
+    h.cases += sum(h.outlived(name, "crash") for name, *_ in at_rest(h))
+    for name, example in died_unharmed(h):
+        if h.outlived(name, "crash"):
+            yield "a split guest died with its old process and its source's agent", example
 
 
 @rule(79, beyond_the_store=True)
