@@ -24,7 +24,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (614)
+## Fixed (615)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -209,6 +209,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [deploy-attach-volumes-gives-two-disks-one-path](deploy-attach-volumes-gives-two-disks-one-path.md) | the example `attach-volumes` could give two disks one path |
 | [deploy-check-host-fails-a-sound-host](deploy-check-host-fails-a-sound-host.md) | the example `check-host` failed a sound host |
 | [deploy-grafana-shows-the-unknown-as-zero](deploy-grafana-shows-the-unknown-as-zero.md) | Grafana's dashboard showed 0 for what it did not know |
+| [deploy-patch-host-fails-a-host-that-is-stopping](deploy-patch-host-fails-a-host-that-is-stopping.md) | the example `patch-host` failed a host that was rebooting as asked |
 | [deploy-patch-host-succeeds-without-its-mirror](deploy-patch-host-succeeds-without-its-mirror.md) | the example `patch-host` succeeded with nothing upgraded |
 | [deploy-patch-host-upgrades-a-host-that-has-a-vm](deploy-patch-host-upgrades-a-host-that-has-a-vm.md) | the example `patch-host` upgraded a host on which a VM had started |
 | [deploy-repeated-start-runs-outside-ferry](deploy-repeated-start-runs-outside-ferry.md) | a VM that was defined again while its enrolment waited ran outside Ferry |

@@ -3,6 +3,7 @@
 Breaks what the script says of itself: a step whose connection fails is tried again.
 Scene: the host is a few files, and the first connection that reads the id breaks after its output has arrived.
 Cause: the output of both tries was taken for one id.
+With `stopping`, the connection that asks for the reboot breaks, and the next finds the host stopping its libvirt.
 """
 
 import tempfile
@@ -21,10 +22,19 @@ PROGRAMS = {
 }
 
 
+STOPPING = {
+    "ssh": 'for last; do :; done; sh -c "$(echo "$last" | sed s,/run/libvirt/qemu,.,)"; code=$?\n'
+    "test -e stopping || exit $code; ! mkdir broke || exit 255\n"
+    "rm stopping; echo reboot >>boot; cp installed kernel; exit $code",
+    "systemctl": "test $1 != reboot || touch stopping; ls stopping || echo running",
+    "virsh": "test ! -e stopping",
+}
+
+
 def check():
     with tempfile.TemporaryDirectory() as name:
         host = Path(name)
-        for program, script in PROGRAMS.items():
+        for program, script in (PROGRAMS | (STOPPING if "stopping" in sys.argv else {})).items():
             (host / program).write_text(f"#!/bin/sh\n{script}\n")
             (host / program).chmod(0o755)
         for file in ("kernel", "boot"):
