@@ -1,15 +1,17 @@
 """Six split guests share a link of 300 kbit/s, which begins to drop large packets. Some can get no page for over 10 s.
 
-MBIT sets the link. With `control` it is not slowed.
+GUESTS sets their number, and MBIT the link. With `control` it is not slowed.
 """
 
 from fleet import *
 from tests.integration.rigs.agents import Agents
 
+GUESTS = int(os.environ.get("GUESTS", 6))
+
 
 def check():
     bed = Agents(link_mbit=20)
-    vms = [bed.boot(16, vcpus=1, pattern="uniform", accesses_per_s=2000) for _ in range(6)]
+    vms = [bed.boot(16, vcpus=1, pattern="uniform", accesses_per_s=2000) for _ in range(GUESTS)]
     time.sleep(2)
     moves = [bed.move(vm, mode="POSTCOPY", bandwidth_mbit=1) for vm in vms]
     for move in moves:

@@ -1,9 +1,10 @@
 """While both agents run 8% of the time, and never at the same moment, a move resumes late.
 
 That is how two hosts look when their agents are throttled, or starved by their guests. Each message
-then waits half a period for its reader. A resume needs three periods, or six if no vCPU is blocked,
+then waits half a period for its reader. A resume needs up to three periods,
 so it fits in promise 4's 10 s. But an agent counted the time in which it was itself stopped
 against the peer that it was dialling, and so gave up handshakes whose answers lay in its socket.
+With `idle`, no vCPU waits for a page.
 """
 
 import signal
@@ -31,7 +32,7 @@ def starve(hosts):
 
 def check():
     bed = Agents(link_mbit=0)
-    vm = bed.boot(64, pattern="uniform", accesses_per_s=20)
+    vm = bed.boot(64, pattern="idle" if "idle" in sys.argv else "uniform", accesses_per_s=20)
     move = bed.move(vm, mode=MODE.upper(), bandwidth_mbit=1)
     move.wait("started" if MODE == "postcopy" else "flowing")
     cut = bed.fault("cut", move.path)

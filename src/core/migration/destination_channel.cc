@@ -10,6 +10,13 @@ constexpr Duration kMostRedialWait = 120ms;
 // We may have been stopped until just now, with the answer waiting unread. So a handshake whose
 // time is up gets this much more, from the moment at which we notice.
 constexpr Duration kTimeToRead = 50ms;
+// A new dial would wait as long for the late thread, and be given up in its turn.
+constexpr Duration kDialWhileLate = 5s;
+
+// A guest that has just had a page waits for none, but most will within this time.
+constexpr Duration kTimeToNextFault = 1s;
+// After a quicker one, a guest that waits for no page may as well get its first on a bulk lane.
+constexpr Duration kSlowHandshake = 250ms;
 
 constexpr std::string_view kNoBulkLane = "a bulk lane did not connect";
 constexpr uint32_t kBulkFailuresToLeave = 2;
@@ -38,8 +45,13 @@ void Destination::on_channel_closed(Time now) {
   pinger_.restart();
 }
 
+void Destination::on_dialer_late(Time now) { dialer_late_until_ = now + kDialWhileLate; }
+
 void Destination::keep_channel(Time now) {
   auto* dialing = std::get_if<Dialing>(&channel_);
+  if (dialing && now < dialer_late_until_ && !has_lane(kUrgentLane)) {
+    dialing->give_up_at = std::max(dialing->give_up_at, dialing->since + kDialWhileLate);
+  }
   if (dialing && dialing->connected && now >= dialing->give_up_at &&
       !std::exchange(dialing->extended, true)) {
     dialing->give_up_at = now + kTimeToRead;
@@ -67,13 +79,15 @@ void Destination::keep_channel(Time now) {
     }
     if (phase() == DestinationPhase::kFinished && !passes(HoldPoint::kFinish)) return;
     if (resuming_ && !passes(HoldPoint::kPaused)) return;
+    const std::optional<transport::PathFinder::Choice> choice = finder_.choice(now);
+    if (!choice && finder_.has_stand_in()) return;
     puller_.abandon_fetches();
     open_channel(Epoch(epoch().value + 1));
     // An overworked host's dials queue for their handshakes, and a new dial would join at the back.
     const bool may_queue = patience().is_overworked(now);
     channel_ = Dialing{
-        .give_up_at = now + (may_queue ? patience().silence_limit(now) : settings().silence_limit)};
-    if (const std::optional<transport::PathFinder::Choice> choice = finder_.choice(now)) {
+        .give_up_at = now + (may_queue ? patience().silence_limit(now) : settings().silence_limit), .since = now};
+    if (choice) {
       take_probe(*choice, now);
     } else {
       finder_.on_asked(now);
@@ -105,7 +119,7 @@ void Destination::on_lane_connected(LaneId lane, Time now, Duration round_trip) 
       dial_bulk_lanes();
     }
   }
-  channel_ = Dialing{.give_up_at = now + patience().silence_limit(now), .connected = true};
+  channel_ = Dialing{.give_up_at = now + patience().silence_limit(now), .since = now, .connected = true};
 }
 
 void Destination::on_lane_up(LaneId lane, Time now, size_t segment_bytes) {
@@ -149,14 +163,32 @@ void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
   hello.set_takes_residue(!committed() && state_store_ != nullptr);
   const auto* arriving = std::get_if<Arriving>(&state_);
   hello.set_state_bytes_held(arriving ? arriving->bytes.size() : std::get<Loading>(state_).size);
-  if (pulls_final_pages()) {
-    // The link may have come back thin, so this asks for no more than it must.
-    if (auto blocked = puller_.next_urgent(now, false))
-      *hello.mutable_blocked() = std::move(*blocked);
-  }
+  ask_for_first_page(hello, now);
   channel_ = Dialing{.give_up_at = now + patience().silence_limit(now),
-                     .connected = true,
-                     .bytes = wire_bytes(message)};
+                     .since = now, .connected = true,
+                     .bytes = wire_bytes(message),
+                     .asked_for_copy = hello.has_first_copy()};
+}
+
+// Promise 4: pages come with the welcome, since each further round trip may take seconds. The link
+// may have come back thin, so this asks for no more than it must.
+void Destination::ask_for_first_page(wire::Hello& hello, Time now) {
+  if (!pulls_final_pages()) {
+    if (phase() != DestinationPhase::kPrepared || !may_hand_over() || !puller_.has_precopy() ||
+        !may_pull_bulk()) {
+      return;
+    }
+    if (auto fetch = puller_.resume_precopy(now)) *hello.mutable_first_copy() = std::move(*fetch);
+    return;
+  }
+  std::optional<wire::Fetch> fetch = puller_.next_urgent(now, false);
+  const bool is_idle = !fetch && phase() == DestinationPhase::kStarted && !record_.arrived_whole &&
+                       now >= finder_.progress_at() + kTimeToNextFault;
+  const auto* dialing = std::get_if<Dialing>(&channel_);
+  const bool is_slow =
+      patience().is_overworked(now) || (dialing && dialing->connected && now - dialing->since >= kSlowHandshake);
+  if (is_idle && is_slow && passes(HoldPoint::kPostcopy) && may_pull_bulk()) fetch = puller_.resume_final(now);
+  if (fetch) *hello.mutable_blocked() = std::move(*fetch);
 }
 
 Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
@@ -168,6 +200,8 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
   if (proofs.size() > kMaxEarlierProofBytes) return fail("too many proofs");
   if (phase() == DestinationPhase::kPrepared) record_.earlier_proofs.assign(proofs);
   const uint64_t bytes = dialing->bytes + wire_bytes(message) + (map_ ? map_->bytes : 0);
+  const bool copies_on = dialing->asked_for_copy && welcome.serves_first_copy();
+  if (dialing->asked_for_copy && !copies_on) puller_.abandon_fetches();
   mark_established();
   take_ration(welcome.ration_bytes_per_s(), now);
   puller_.window().allow_fetches_of(welcome.most_fetch_pages());
@@ -182,7 +216,7 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
     for (const uint32_t lane : std::exchange(*early_lanes_, {})) say_hello(lane, {}, now);
   }
   puller_.on_ledger_heard(welcome.agreed() || welcome.map_from() > 0);
-  channel_ = Agreed{.told = hello_phase_, .puts_off_lanes = welcome.proceeds()};
+  channel_ = Agreed{.told = hello_phase_, .puts_off_lanes = welcome.proceeds(), .keeps_order = copies_on};
   if (phase() == DestinationPhase::kPrepared && !welcome.proceeds()) pinger_.demand_proof();
   if (welcome.agreed()) {
     on_reconciled(bytes);
@@ -231,6 +265,7 @@ void Destination::open_bulk_lanes(Agreed& agreed, Time now) {
   const bool crowded =
       window.is_starved() || ((window.is_rationed() || holds_bulk_back(now)) && !installed_at_);
   if ((crowded && puller_.awaits_answers()) || yields_to_handshakes(now)) return;
+  if (window.is_starved() && pulls_final_pages() && installed_at_ && now < *installed_at_ + kTimeToNextFault) { return; }
   agreed.lanes_due_at = now + 4 * settings().silence_limit;
   if (!early_lanes_) dial_bulk_lanes();
 }

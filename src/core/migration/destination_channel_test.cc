@@ -65,6 +65,21 @@ TEST(DestinationChannel, AnOverworkedHostKeepsADialThatMayBeWaitingForItsTurn) {
   }
 }
 
+TEST(DestinationChannel, ADialWaitsForItsLateThreadButNotForEver) {
+  constexpr uint64_t kPages = 8;
+  DestinationRecord record{};
+  Destination::prepare(record, testing::Pair::order_for(kPages), 1,
+                       std::string(wire::kProofBytes, 's'));
+  const Time start{1000s};
+  Destination destination(record, PageSet(kPages), PageSet(kPages), 1, {}, start);
+  destination.on_prepared();
+  for (Time now = start; now <= start + 5s; now += 1s) {
+    destination.on_dialer_late(now);
+    destination.poll(now);
+    EXPECT_EQ(destination.epoch(), Epoch(now < start + 5s ? 1 : 2));
+  }
+}
+
 TEST(DestinationChannel, APrecopyResumesOnItsUrgentLaneAndIsHandedOverWithAllOfThem) {
   testing::Pair pair(testing::Pair::order_for(256, wire::HYBRID));
   const auto is_answer = [](const testing::Packet& packet) { return !packet.pages.empty(); };
@@ -89,6 +104,44 @@ TEST(DestinationChannel, APrecopyResumesOnItsUrgentLaneAndIsHandedOverWithAllOfT
   EXPECT_TRUE(pair.is_connected({pair.destination->epoch(), 1}));
   pair.run();
   EXPECT_TRUE(pair.runs_on_destination && pair.destination_has_it_all());
+}
+
+void cut_for_a_while(testing::Pair& pair) {
+  ASSERT_TRUE(pair.run_until([](const testing::Packet& packet) { return !packet.pages.empty(); }));
+  pair.dials_connect = false;
+  pair.wait(3s);
+  pair.packets.clear();
+  pair.dials_connect = true;
+}
+
+TEST(DestinationChannel, AResumesFirstPageNeedsNoFetchButTheHello) {
+  for (const wire::Mode mode : {wire::POSTCOPY, wire::HYBRID}) {
+    testing::Pair pair(testing::Pair::order_for(256, mode));
+    cut_for_a_while(pair);
+    if (mode == wire::POSTCOPY) pair.destination->on_overworked(pair.now);
+    ASSERT_TRUE(pair.run_until([](const testing::Packet& packet) {
+      EXPECT_FALSE(packet.message.has_fetch());
+      return packet.pages.size() == 1;
+    }));
+    if (mode == wire::HYBRID) {
+      for (uint64_t page = 0; page < 256; ++page) pair.touch(page, 7);
+    }
+    pair.run();
+    EXPECT_TRUE(pair.runs_on_destination && pair.destination_has_it_all());
+  }
+}
+
+// As a source of 0.4 does.
+TEST(DestinationChannel, APrecopyGoesOnIfItsSourceIgnoresTheHellosFetch) {
+  testing::Pair pair(testing::Pair::order_for(256, wire::HYBRID));
+  cut_for_a_while(pair);
+  ASSERT_TRUE(pair.run_until(
+      [](const testing::Packet& packet) { return packet.message.hello().has_first_copy(); }));
+  pair.packets.front().message.mutable_hello()->clear_first_copy();
+  const uint64_t epoch = pair.destination_record.epoch;
+  pair.run();
+  EXPECT_TRUE(pair.runs_on_destination && pair.destination_has_it_all());
+  EXPECT_EQ(pair.destination_record.epoch, epoch);
 }
 
 // Each new channel brings a few pages, so only the source's report lets the leader give the move

@@ -89,7 +89,8 @@ void Destination::give_way(Time now) {
       puller_.window().is_starved(),
       patience().is_overworked(now),
       patience().is_only_overworked(now),
-      pulls_final_pages() ? gate_.held().missing() : 0};
+      pulls_final_pages() ? gate_.held().missing() : 0,
+      std::holds_alternative<Down>(channel_)};
   for (const PathFinder::Effect& effect : finder_.poll(channel, now)) {
     emit(std::visit([](const auto& wanted) { return to_effect(wanted); }, effect));
   }
@@ -120,7 +121,7 @@ void Destination::take_probe(const PathFinder::Choice& choice, Time now) {
 void Destination::watch_progress(Time now) {
   const Pinger::Awaited owed = awaited();
   pinger_.set_congested(is_congested(now));
-  pinger_.set_starved(puller_.window().is_starved());
+  pinger_.set_starved(puller_.window().is_starved() && installed_at_);  // a first page comes soon
   if (has_lane(kUrgentLane) && !puller_.installs_urgent_answer()) {
     if (auto ping = pinger_.poll(owed, finder_.unanswered(), now)) {
       *send(kUrgentLane, now).message.mutable_ping() = std::move(*ping);

@@ -16,6 +16,10 @@ constexpr Duration kLongestTurn = 1s;
 // That floor alone can fill a starved link, and keep other hosts' first answers off it. So later
 // answers then wait for this many turns.
 constexpr int kStarvedTurns = 3;
+// While receipts come, a late answer is most likely being sent again, and the next would only take
+// its place on the link. So it holds the others up for this many turns.
+constexpr int kTurnsWhileReceiptsCome = 2;
+constexpr Duration kReceiptRemembered = 2s;
 
 }  // namespace
 
@@ -30,7 +34,8 @@ std::optional<Time> AnswerQueue::ask(Sender sender, const Answer& answer, double
   if (place == waiting_.end()) place = waiting_.emplace(place);
   *place = {sender, answer, now + 4 * kAskInterval};
 
-  const bool yields = answer.can_wait && is_starvation(static_cast<uint64_t>(rate) / senders);
+  const bool is_starved = is_starvation(static_cast<uint64_t>(rate) / senders);
+  const bool yields = answer.can_wait && is_starved;
   uint64_t in_flight = 0;
   for (const Entry& one : on_the_way_)
     in_flight += yields || now < one.until ? one.answer.bytes : 0;
@@ -40,11 +45,17 @@ std::optional<Time> AnswerQueue::ask(Sender sender, const Answer& answer, double
   if (first() != sender || !has_room) return now + kAskInterval;
   const Duration gap = from_seconds(static_cast<double>(sent_bytes_) / rate);
   const Time due = sent_at_ + std::min(gap, longest_turn * (yields ? kStarvedTurns : 1));
-  if (now < due) return std::min(due, now + kAskInterval);
+  // The losses that starved the ration may have been a black hole's, so receipts alone space the
+  // first answers.
+  const bool follows_receipt = is_starved && !answer.can_wait && receipt_at_ > sent_at_;
+  if (now < due && !follows_receipt) return std::min(due, now + kAskInterval);
 
   waiting_.erase(place);
-  on_the_way_.push_back({sender, answer, now + longest_turn, now});
-  sent_at_ = now;
+  const int turns = now < receipt_at_ + kReceiptRemembered ? kTurnsWhileReceiptsCome : 1;
+  on_the_way_.push_back({sender, answer, now + std::min(turns * longest_turn, kLongestTurn), now});
+  // Once losses have ceased, a late thread may catch up. The ration grows only with what is
+  // delivered, which would otherwise be one answer each time that the thread ran.
+  sent_at_ = is_calm ? std::clamp(due, now - kLongestRoundTrip, now) : now;
   sent_bytes_ = answer.bytes;
   return std::nullopt;
 }
@@ -54,6 +65,7 @@ void AnswerQueue::on_receipt(Sender sender, uint64_t fetch, Time now) {
     return one.sender == sender && one.answer.fetch == fetch;
   });
   if (found == on_the_way_.end()) return;
+  receipt_at_ = now;
   // It falls at once and rises slowly, so an answer that was sent twice teaches little.
   const Duration took = std::min(now - found->sent_at, kLongestRoundTrip);
   round_trip_ = std::min(took, round_trip_ + (took - round_trip_) / 4);

@@ -50,6 +50,7 @@ class AnswerQueue {
   std::vector<Entry> waiting_;
   std::vector<Entry> on_the_way_;
   Time sent_at_;
+  Time receipt_at_ = Time::min();
   uint64_t sent_bytes_ = 0;  // in the last answer
   Duration round_trip_{};    // from an answer to its receipt, lately
 };

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <deque>
+#include <utility>
 
 #include "core/transport/budget.h"
 
@@ -100,6 +101,23 @@ TEST(AnswerQueue, ARationOutgrowsALongPathOnceLossesHaveCeased) {
   EXPECT_LT(now - kStart, 1500ms);
 }
 
+// It could otherwise send one answer each time that its thread ran, and never grow beyond that.
+TEST(AnswerQueue, ARationOutgrowsLateThreadsOnceLossesHaveCeased) {
+  Budget budget;
+  std::deque<Budget::Share> shares;
+  while (shares.size() < 10) shares.emplace_back(budget, "destination").on_resumed(kStart);
+  Budget::Share& share = shares.front();
+  uint64_t sent = 0;
+  uint64_t receipts = 0;
+  Time now = kStart;
+  for (; share.ration(now); now += 10ms) {
+    if (sent > receipts) share.on_sample({(sent - receipts) * kPageBytes, 0, 100us, 100us}, now);
+    while (receipts < sent) share.on_receipt(receipts++, now);
+    while (share.ration(now) && !share.ask_to_send({now, sent, kPageBytes}, now)) ++sent;
+  }
+  EXPECT_LT(now - kStart, 1500ms);
+}
+
 TEST(AnswerQueue, OnAStarvedLinkOnlyFirstAnswersKeepTheShortCycle) {
   const Time start{1000s};
   const auto wait_behind_a_lost_answer = [&](bool can_wait) {
@@ -116,6 +134,29 @@ TEST(AnswerQueue, OnAStarvedLinkOnlyFirstAnswersKeepTheShortCycle) {
   };
   EXPECT_EQ(wait_behind_a_lost_answer(false), 400ms);
   EXPECT_EQ(wait_behind_a_lost_answer(true), 1200ms);
+}
+
+// How long a first answer waits on a starved link, behind one that follows a receipt.
+Duration wait_behind_an_answer(bool arrives) {
+  AnswerQueue queue;
+  const std::array<int, 3> senders{};
+  Time now = kStart;
+  const auto send = [&](const int& sender, bool has_receipt) {
+    while (const auto again = queue.ask(&sender, {kStart, 1, kPageBytes}, kPageBytes, 10, now)) {
+      now = *again;
+    }
+    const Time sent_at = std::exchange(now, now + 20ms);
+    if (has_receipt) queue.on_receipt(&sender, 1, now);
+    return sent_at;
+  };
+  send(senders[0], true);
+  const Time sent_at = send(senders[1], arrives);
+  return send(senders[2], true) - sent_at;
+}
+
+TEST(AnswerQueue, OnAStarvedLinkReceiptsSpaceTheFirstAnswers) {
+  EXPECT_EQ(wait_behind_an_answer(true), 20ms);
+  EXPECT_EQ(wait_behind_an_answer(false), 800ms);
 }
 
 }  // namespace

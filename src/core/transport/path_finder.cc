@@ -16,6 +16,7 @@ constexpr Duration kMostPatience = 1s;
 // On a full link, TCP may need a few timeouts to get one packet through.
 constexpr Duration kLeastWaitBesideBulk = 400ms;
 constexpr int kPatientRoundTrips = 8;
+constexpr Duration kSlowHandshake = 50ms;  // until the first ping after the hello
 constexpr Duration kWaitHalfLife = 5s;
 // Once the channel has beaten this many probes of its own path, the path is taken to be slow and
 // not broken. That holds until it has been calm, or has carried no page, for a while. A probe that
@@ -24,6 +25,7 @@ constexpr uint32_t kMostLostProbes = 2;
 constexpr Duration kCalm = 5s;
 constexpr Duration kNoProgress = 3s;
 constexpr Duration kNoProgressWhileStarved = 6s;
+constexpr Duration kSilentWhileSplit = 1500ms;  // longer than TCP waits to send a packet again
 // The probes of all the moves on a hung path then queue for seconds, and promise 4 counts those
 // too.
 constexpr Duration kNoProgressWhileOverworked = 1500ms;
@@ -181,7 +183,10 @@ bool PathFinder::is_congested(Path path) const {
 // wait that ended by itself, and each replaced channel doubles it too. Congestion is a
 // reason to spare the present network a probe, and no reason to stay on it.
 Duration PathFinder::patience(Path path) const {
-  if (is_congested(path) && path.fallback == path_.fallback) return kMostPatience;
+  // Only the welcome will tell of congestion, but a slow handshake suggests it already.
+  const bool began_slowly =
+      connected_at_ && asked_at_ && *asked_at_ - *connected_at_ >= kSlowHandshake;
+  if ((is_congested(path) || began_slowly) && path.fallback == path_.fallback) return kMostPatience;
   const Duration usual =
       std::max({kLeastPatience, kPatientRoundTrips * channel_.round_trip, 2 * longest_wait_});
   return std::min(usual, kMostPatience);
@@ -214,9 +219,22 @@ Time PathFinder::doubted_at(Path path) const {
   // A move that only waits for its turn gets pongs. A split guest that gets none can't wait as
   // long: its channel would be given up just as the probe began, and dialled again on the same
   // path.
-  const bool is_silent = asked_at_ && channel_.guest_at_stake;
-  const Time silent_at = is_silent ? std::max(progress_at_, *asked_at_) + kNoProgress : Time::max();
-  return std::min(progress_at_ + wait, silent_at);
+  if (!asked_at_ || !channel_.guest_at_stake) return progress_at_ + wait;
+  const Time silent_at = *asked_at_ + (channel_.pages_missing > 0 ? kSilentWhileSplit : kNoProgress);
+  return std::min(progress_at_ + wait, std::max(progress_at_ + kNoProgress, silent_at));
+}
+
+// A channel that is given up must not start its search again. An overworked host's handshake takes
+// seconds, and so does finding a black hole.
+bool PathFinder::stands_in(const Candidate& candidate) const {
+  if (!candidate.probe || !channel_.is_down) return false;
+  if (candidate.path == path_) return channel_.is_overworked;
+  return channel_.pages_missing > 0 && candidate.path.small_segments && candidate.probe->proved_at &&
+         stalled_since_[candidate.path.fallback] && candidate.path.fallback == path_.fallback;
+}
+
+bool PathFinder::has_stand_in() const {
+  return std::ranges::any_of(candidates_, [this](const Candidate& one) { return stands_in(one); });
 }
 
 // From when a path should have a probe, as things stand.
@@ -291,14 +309,17 @@ Time PathFinder::next_ping_at(const Candidate& candidate) const {
   const Probe& probe = *candidate.probe;
   if (probe.waiting_since || !probe.proved_at) return Time::max();
   const bool outdated = asked_at_ && *probe.proved_at < *asked_at_;
-  return std::min(*probe.proved_at + kSteadyPingInterval,
+  // A probe can't take over while its pong is on the way, so a split guest's short trial has none.
+  const bool is_on_trial = channel_.pages_missing > 0 && !candidate.path.is_better_than(path_);
+  const Time last = is_on_trial ? std::max(*probe.proved_at, probe.trusted_at) : *probe.proved_at;
+  return std::min(last + kSteadyPingInterval,
                   outdated ? overdue_at(candidate.path) : Time::max());
 }
 
 Time PathFinder::timeout_at(const Candidate& candidate) const {
   const std::optional<Time>& since = candidate.probe->waiting_since;
   if (!since) return Time::max();
-  const uint32_t doublings = channel_.is_overworked ? kMostTimeoutDoublings : candidate.timeouts;
+  const uint32_t doublings = channel_.is_overworked ? kMostTimeoutDoublings : candidate.timeouts + (channel_.is_starved ? 1 : 0);
   return *since + kProbeTimeout * (1 << std::min(doublings, kMostTimeoutDoublings));
 }
 
@@ -313,7 +334,7 @@ PathFinder::Effects PathFinder::poll(const Channel& channel, Time now) {
     // But a forwarder's yields to a direct connection that has opened since.
     const bool yields = candidate.path.is_forwarded() && candidate.path != path_ &&
                         stalled_since_[path_.fallback] && !stalls(now);
-    if (wanted == Time::max() || yields) drop(candidate);
+    if ((wanted == Time::max() && !stands_in(candidate)) || yields) drop(candidate);
     if (candidate.probe && now >= timeout_at(candidate)) {
       if (candidate.path.is_forwarded()) {
         candidate.retry_at = now + kForwarderRest;
@@ -337,8 +358,10 @@ std::optional<PathFinder::Choice> PathFinder::choice(Time now) const {
   // A barred move copies nothing where it is, so for promise 4 its wait must not grow.
   const uint32_t doublings = channel_.is_barred ? 0 : std::min(returns_, kMostSteadyDoublings);
   const Duration steady_time = kSteadyTime * (1 << doublings);
-  for (const auto& [path, probe, retry_at, timeouts] : candidates_) {
+  for (const Candidate& candidate : candidates_) {
+    const auto& [path, probe, retry_at, timeouts] = candidate;
     if (!probe || !probe->proved_at || probe->waiting_since) continue;
+    if (stands_in(candidate)) return Choice{probe->id, path, false, probe->padding};
     if (now >= relief_wanted_at(path) || is_refuge(path)) {
       return Choice{probe->id, path, true, probe->padding};
     }
@@ -414,8 +437,13 @@ void PathFinder::on_probe_up(LaneId id, Time now, size_t padding) {
   on_probe_connected(id, now);
   Candidate* candidate = find(id);
   if (candidate == nullptr) return;
-  candidate->probe->padding = padding;
-  ping(*candidate->probe, now);
+  Probe& probe = *candidate->probe;
+  probe.padding = padding;
+  if (!stands_in(*candidate)) return ping(probe, now);
+  // The channel's own dial would need no proof either.
+  probe.waiting_since.reset();
+  probe.proved_at = now;
+  on_dial_done();
 }
 
 void PathFinder::on_probe_frame(LaneId id, const wire::LaneMessage& message, Time now) {
@@ -431,7 +459,12 @@ void PathFinder::on_probe_frame(LaneId id, const wire::LaneMessage& message, Tim
     // The channel gets a few more round trips, in case both were held up by the same thing. Size is
     // blamed only if a full-sized connection can't do in several times as long what this one did.
     const bool blames_size = candidate->path.small_segments && candidate->path != path_;
-    probe.trusted_at = now + kTrialRoundTrips * (blames_size ? now - *probe.connected_at : took);
+    Duration trial = kTrialRoundTrips * (blames_size ? now - *probe.connected_at : took);
+    // A late thread would have answered the channel's ping before this one.
+    if (channel_.is_only_overworked && candidate->path == path_) trial = 0ns;
+    // A split guest can't wait that out after a slow proof: its channel would be given up, and
+    // dialled again on the path that has just lost.
+    probe.trusted_at = now + (channel_.pages_missing > 0 ? std::min(trial, kMostPatience) : trial);
   }
   probe.proved_at = now;
   candidate->timeouts = 0;

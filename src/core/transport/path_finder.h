@@ -39,6 +39,7 @@ class PathFinder {
     bool is_overworked = false;       // either host is, so any handshake may take seconds
     bool is_only_overworked = false;  // and nothing shows that the link is congested
     uint64_t pages_missing = 0;       // of a guest that has been handed over
+    bool is_down = false;             // it has been given up, and has not dialled again
   };
   struct PingProbe {
     LaneId probe;
@@ -70,6 +71,7 @@ class PathFinder {
   void on_dial_done();
   // Pages have been installed, or the wait for them starts afresh.
   void on_progress(Time now) { progress_at_ = now; }
+  Time progress_at() const { return progress_at_; }
   // Bulk lanes keep failing beside a sound urgent lane. No probe would show that, since probes are
   // marked as urgent. So small segments are taken on suspicion, for a while.
   void on_bulk_lost(Time now);
@@ -84,6 +86,8 @@ class PathFinder {
   Effects poll(const Channel& channel, Time now);
   // The probe that should become the next epoch's urgent lane, as of the last poll.
   std::optional<Choice> choice(Time now) const;
+  // As of the last poll, a probe is under way that a channel which is down should wait for.
+  bool has_stand_in() const;
   void take(const Choice& choice, Time now);
   // The first moment after `now` at which poll() or choice() may change.
   Time deadline(Time now) const;
@@ -118,6 +122,7 @@ class PathFinder {
   };
 
   bool is_refuge(Path path) const;
+  bool stands_in(const Candidate& candidate) const;
   void judge_forwarder(Time now);
   Candidate* find(LaneId probe);
   bool is_congested(Path path) const;

@@ -389,6 +389,54 @@ TEST_F(Finding, AnOverworkedHostKeepsASlowProbeAndIsSlowToBlameThePacketsSize) {
   EXPECT_EQ(run(1s).value_or(PathFinder::Choice{}).path, kSmall);
 }
 
+TEST_F(Finding, AnOverworkedHostsProbeStandsInForAChannelThatIsGivenUp) {
+  finder.set_addresses("main", "");
+  channel.congested = channel.is_overworked = true;
+  carries = connects = {};
+  finder.on_asked(now);
+  ASSERT_FALSE(run(6s));
+  channel.has_lane = false;
+  channel.is_down = true;
+  ASSERT_FALSE(run(1s));
+  EXPECT_TRUE(finder.has_stand_in());
+  connects = {kBest};
+  EXPECT_TRUE(run(5ms));
+  EXPECT_EQ(dials[kBest], 1);
+}
+
+TEST_F(Finding, AChannelDialsForItselfOnceItsStandInHasStalled) {
+  finder.set_addresses("main", "");
+  channel.congested = channel.is_overworked = true;
+  carries = {};
+  finder.on_asked(now);
+  ASSERT_FALSE(run(6s));
+  channel.has_lane = false;
+  channel.is_down = true;
+  ASSERT_FALSE(run(1100ms));
+  EXPECT_FALSE(finder.has_stand_in());
+}
+
+TEST_F(Finding, AnOverworkedHostTakesAProbeAsSoonAsItIsProved) {
+  finder.set_addresses("main", "");
+  channel.congested = channel.is_overworked = channel.is_only_overworked = true;
+  carries = {};
+  finder.on_asked(now);
+  ASSERT_FALSE(run(2s));
+  carries = {kBest};
+  EXPECT_TRUE(run(5ms));
+}
+
+TEST_F(Finding, AWelcomeIsGivenTimeAfterASlowHandshake) {
+  finder.set_addresses("main", "");
+  finder.on_dial_connected(now);
+  now += 100ms;
+  finder.on_dial_done();
+  finder.on_asked(now);
+  EXPECT_FALSE(run(900ms));
+  EXPECT_EQ(dials[kBest], 0);
+  EXPECT_TRUE(run(200ms));
+}
+
 // A channel is given up after 6 s of silence, and the next one would begin this wait again.
 TEST_F(Finding, ASilentSplitGuestOnAStarvedLinkFindsSmallSegmentsBeforeItsChannelIsGivenUp) {
   resume_after_an_outage(100ms);
@@ -397,6 +445,47 @@ TEST_F(Finding, ASilentSplitGuestOnAStarvedLinkFindsSmallSegmentsBeforeItsChanne
   finder.on_asked(now);
   EXPECT_FALSE(run(3s));
   EXPECT_EQ(run(1s).value_or(PathFinder::Choice{}).path, kSmall);
+}
+
+TEST_F(Finding, ASplitGuestThatHasLongWaitedForItsTurnSoonDoubtsASilentChannel) {
+  resume_after_an_outage(100ms);
+  channel.congested = channel.is_starved = true;
+  channel.pages_missing = 100;
+  carries = {kSmall};
+  EXPECT_FALSE(run(3s));
+  finder.on_asked(now);
+  EXPECT_FALSE(run(1500ms));
+  EXPECT_EQ(run(1s).value_or(PathFinder::Choice{}).path, kSmall);
+}
+
+TEST_F(Finding, ASplitGuestTakesASlowlyProvedProbeBeforeItsChannelIsGivenUp) {
+  resume_after_an_outage(100ms);
+  channel.congested = channel.is_starved = true;
+  channel.pages_missing = 100;
+  carries = {kSmall};
+  dials.clear();
+  finder.on_asked(now);
+  const Time given_up_at = now + 6s;
+  while (dials[kSmall] == 0 && now < given_up_at) ASSERT_FALSE(run(1ms));
+  ASSERT_FALSE(run(1ms));
+  now += 800ms;  // its handshake waits behind those of the other moves
+  EXPECT_EQ(run(given_up_at - now).value_or(PathFinder::Choice{}).path, kSmall);
+}
+
+TEST_F(Finding, ASplitGuestWhoseChannelIsGivenUpTakesTheSmallSegmentsThatItHasProved) {
+  resume_after_an_outage(100ms);
+  channel.congested = channel.is_starved = true;
+  channel.pages_missing = 100;
+  carries = {};
+  dials.clear();
+  finder.on_asked(now);
+  ASSERT_FALSE(run(5900ms));
+  carries = {kSmall};
+  ASSERT_FALSE(run(100ms));
+  channel.has_lane = false;
+  channel.is_down = true;
+  EXPECT_EQ(run(1ms).value_or(PathFinder::Choice{}).path, kSmall);
+  EXPECT_EQ(dials[kSmall], 1);
 }
 
 TEST_F(Finding, AStarvedLinkIsSparedTheProbesOfMovesThatCanWait) {
@@ -431,6 +520,19 @@ TEST(Pinging, AFaultThatWaitsForItsTurnOnAStarvedLinkAsksForOnePaddedPong) {
     }
     EXPECT_EQ(padded, starved ? 1 : 0);
   }
+}
+
+TEST(Pinging, ThatPaddedPongDoesNotWaitForTheNextOrdinaryPing) {
+  Pinger pinger;
+  pinger.set_congested(true);
+  pinger.set_starved(true);
+  const Time start{1000s};
+  std::vector<Duration> padded;
+  for (Time now = start; now < start + 12s; now = pinger.deadline()) {
+    const auto ping = pinger.poll(Pinger::Awaited::kFault, false, now);
+    if (ping && ping->answer_padding() > 0) padded.push_back(now - start);
+  }
+  EXPECT_EQ(padded, std::vector<Duration>{3s});
 }
 
 TEST_F(Finding, TheMainNetworkIsNotLeftWhileItDeliversBulk) {

@@ -68,15 +68,23 @@ Time Pinger::ping_at(const std::optional<Time>& since, Duration first_wait) cons
   return last + std::max({first_wait, (last - *since) / 2, congested_ ? congested_wait : 0ns});
 }
 
+// Once in each wait. On a starved link a fault's turn may be 12 s away, and only its page would
+// show a black hole.
+Time Pinger::size_doubted_at() const {
+  if (!any_awaited_since_ || padded_at_ >= *any_awaited_since_) return Time::max();
+  return *any_awaited_since_ + kBulkWaitBeforePadding * (congested_ ? 3 : 1);
+}
+
 Time Pinger::deadline() const {
-  return std::min(
+  return std::min({fault_awaits_turn_ ? size_doubted_at() : Time::max(),
       ping_at(urgent_awaited_since_, std::max(kLeastUrgentWait, kUrgentRoundTrips * round_trip())),
-      ping_at(any_awaited_since_, std::max(kLeastOtherWait, kOtherRoundTrips * round_trip())));
+      ping_at(any_awaited_since_, std::max(kLeastOtherWait, kOtherRoundTrips * round_trip()))});
 }
 
 std::optional<wire::LaneMessage::Ping> Pinger::poll(Awaited awaited, bool unanswered, Time now) {
   track(urgent_awaited_since_, awaited == Awaited::kFault || unanswered, now);
   track(any_awaited_since_, awaited != Awaited::kNothing, now);
+  fault_awaits_turn_ = awaited == Awaited::kFault && starved_;
   if (!proof_wanted_ && now < deadline()) return std::nullopt;
 
   // The ping itself may be lost, and is then followed up as quickly as a fault would be.
@@ -88,10 +96,7 @@ std::optional<wire::LaneMessage::Ping> Pinger::poll(Awaited awaited, bool unansw
   }
   wire::LaneMessage::Ping ping;
   ping.set_sent_at_ns(stamp(now));
-  // On a starved link a fault's turn may be 12 s away, and only its page would show a black hole.
-  const bool doubts_size = awaited == Awaited::kBulk || (awaited == Awaited::kFault && starved_);
-  if (doubts_size && padded_at_ < *any_awaited_since_ &&
-      now - *any_awaited_since_ >= kBulkWaitBeforePadding * (congested_ ? 3 : 1)) {
+  if ((awaited == Awaited::kBulk || fault_awaits_turn_) && now >= size_doubted_at()) {
     padded_at_ = now;
     ping.set_answer_padding(padding_);
   }

@@ -45,6 +45,7 @@ class Pinger {
 
  private:
   Time ping_at(const std::optional<Time>& since, Duration first_wait) const;
+  Time size_doubted_at() const;
 
   std::optional<Duration> round_trip_;
   std::optional<Time> urgent_awaited_since_;
@@ -54,6 +55,7 @@ class Pinger {
   size_t padding_ = kMostPaddingBytes;
   bool congested_ = false;
   bool starved_ = false;
+  bool fault_awaits_turn_ = false;
   bool proof_wanted_ = false;
   std::optional<Time> proof_asked_at_;
 };

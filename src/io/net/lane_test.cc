@@ -8,6 +8,8 @@
 #include <future>
 
 #include "io/net/certificates.h"
+#include "io/net/lane_dialer.h"
+#include "io/net/tcp.h"
 
 namespace ferry::net {
 namespace {
@@ -215,6 +217,35 @@ TEST_F(WatchedPayload, IsSentAsItWasShownThoughItChangesMeanwhile) {
   run([] {});  // the lane's thread has finished with `shown`
   EXPECT_TRUE(std::ranges::equal(std::span(sent).subspan(4), shown));
   EXPECT_TRUE(std::ranges::equal(std::span(sent).subspan(4, kPageBytes), first_page));
+}
+
+TEST(LaneDialer, AThreadThatIsAlwaysLateKeepsAConnection) {
+  // A reactor's thread never ends, so all that its tasks use must last too.
+  static Reactor& reactor = *new Reactor("late");
+  static std::promise<bool> has_connected;
+  static bool is_over = false;
+  static int rounds = 0;
+  static constexpr auto end = [](bool connected) {
+    if (!std::exchange(is_over, true)) has_connected.set_value(connected);
+  };
+  static void (*const dawdle)() = [] {
+    if (++rounds == 10) end(false);
+    if (is_over) return;
+    reactor.post(dawdle);
+    std::this_thread::sleep_for(500ms);
+  };
+  EventLoop loop;
+  const auto listener = Listener::open(loop, "127.0.0.1:0", [](Fd) {}).value();
+  reactor.post(dawdle);
+  dial_lane(reactor, credentials(),
+            {.address = "127.0.0.1:" + std::to_string(listener->port()),
+             .still_wanted = [] { return !is_over; },
+             .on_connected = [](Duration) { end(true); },
+             .on_done = [](const auto&) {}});
+  EXPECT_TRUE(has_connected.get_future().get());
+  std::promise<void> is_idle;
+  reactor.post([&] { is_idle.set_value(); });
+  is_idle.get_future().wait();
 }
 
 }  // namespace
