@@ -34,8 +34,8 @@ void Destination::on_channel_closed(Time now) {
   const Duration wait =
       kLeastRedialWait + Duration(jitter_()) % (kMostRedialWait - kLeastRedialWait);
   const bool only_bulk_failed =
-      std::holds_alternative<Agreed>(channel_) && pulls_final_pages() && !finder_.unanswered() &&
-      (last_failure() == kNoBulkLane || (last_failure() == kSilence && puller_.awaits_answers()));
+      std::holds_alternative<Agreed>(channel_) && !finder_.unanswered() &&
+      ((last_failure() == kNoBulkLane && pulls_final_pages()) || (last_failure() == kSilence && puller_.awaits_answers()));
   if (only_bulk_failed && ++bulk_failures_ >= kBulkFailuresToLeave) finder_.on_bulk_lost(now);
   channel_ = Down{failed_attempt ? now + wait : now};
   resuming_ = resuming_ || !failed_attempt;

@@ -59,6 +59,9 @@ constexpr uint32_t kMostTrickleDoublings = 4;
 // On a starved link a relief's handshakes take the place of pages that guests are waiting for.
 constexpr Duration kLongerWhileStarved = 30s;
 constexpr Duration kSuspicionLasts = 60s;
+// A pre-copy stands still on small segments: long enough for its leader to call it off, and briefly
+// enough for promise 4.
+constexpr Duration kSuspicionBars = 7s;
 
 // Whether a connection on this path shows if large packets cross its network.
 bool tests_size(Path path) { return !path.small_segments && !path.is_forwarded(); }
@@ -156,7 +159,7 @@ void PathFinder::on_dial_done() {
   if (tests_size(path_)) stalled_since_[path_.fallback].reset();
 }
 
-void PathFinder::on_bulk_lost(Time now) { size_suspected_until_ = now + kSuspicionLasts; }
+void PathFinder::on_bulk_lost(Time now) { size_suspected_until_ = now + (channel_.pages_missing > 0 ? kSuspicionLasts : kSuspicionBars); }
 
 bool PathFinder::is_refuge(Path path) const {
   return size_suspected_until_ && tests_size(path_) && path.small_segments &&
