@@ -6,8 +6,8 @@
 [One patch](experiments/crowds-switches.patch), on `202b616e`, has most trials as switches, and the logs that showed the causes. A figure is from one run unless it says otherwise.
 All but the last table are from a machine of 32 cores at a load of 70 to 700, so only large differences mean anything.
 
-**Only the first section's change is in Ferry.** The rows in bold of the second, and the calm ration of the third, are [a patch with its unit tests](experiments/first-pages-sooner.patch).
-It passes those and the simulator. But under that load the thin storms failed with it, mostly by crawls, as `storm-thinnest` did without it, and `moves_crawl_after_a_thin_spell` resumed late. It needs a quiet machine's verdict.
+The first section's change went into Ferry at once. The rows in bold of the second, and the calm ration of the third, were a patch with its unit tests, which [went in later](bugs/B46-thin-link.md#after-04).
+It passed those and the simulator. But under that load the thin storms failed with it, mostly by crawls, as `storm-thinnest` did without it, and `moves_crawl_after_a_thin_spell` resumed late.
 
 ## A crowd kept its own queue full
 [starved_pair.py](experiments/starved_pair.py) sends plain TCP and then 25 post-copy moves over one link of 600 Mbit/s, on four cores.

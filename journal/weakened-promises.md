@@ -25,12 +25,12 @@ That list's Q1 to Q103 were not in the project, and are now [details.md](../test
 | 13 | P94: a clone with its board's UUID | P94 is stricter than in 0.3. Such a clone has all by which Ferry knows a machine, and stays a limit. |
 | 14 | P134: a confirmed `autostart --disable` was lost | [Fixed on a source](bugs/libvirt-autostart-gaps.md). Open for one call as a VM arrives, and a known issue again. |
 | 15 | P6, P30: a restore doubted a loss | [Fixed](bugs/status-restore-doubts-a-loss.md) where a host or the backup has the loss. [Open](bugs/status-restore-erases-a-leaving-guests-loss.md) if a moving guest's host returns only after the restore. |
-| 16 | P5: 13 s after a black hole on a thin link | P5 stands. [Open](bugs/transport-black-hole-on-a-thin-link.md). |
+| 16 | P5: 13 s after a black hole on a thin link | P5 stands. [Fixed](bugs/transport-black-hole-on-a-thin-link.md). |
 | 17 | P43: a domain can start after "safe" | Not weaker: 0.3 saw no such domain at all. The answer is withdrawn (Q45). Ferry can't stop root from starting a VM. |
 | 18 | Hybrid mode needs Linux 6.12, and not 6.7 | Not restored, since it guards P3. Such a VM still moves, by post-copy (Q58). |
 | 19 | A controller's reboot lost a failed patch | [Fixed](bugs/controller-reboot-forgets-a-failed-patch.md). The sentence on what its disk keeps is mended. |
 | | **Contradictions** | |
-| 1 | A resume can take over 10 s | [Fixed](bugs/B07-hung-process-blocks-a-restarted-agent.md) under Yama. Open for [thin links](bugs/B46-thin-link.md) and [starved agents](bugs/B49-starved-agents.md). |
+| 1 | A resume can take over 10 s | [Fixed](bugs/B07-hung-process-blocks-a-restarted-agent.md) under Yama, and for [thin links](bugs/B46-thin-link.md) and [starved agents](bugs/B49-starved-agents.md). |
 | 2 | `ran_twice`, against promise 1 | Ferry never resumes that copy, and `virsh resume` is refused. Root can force it. The promise's page now says so. |
 | 3 | With no power probe a loss is only presumed | A dead host and a silent one look alike, and P30 forbids a guess. A limit. |
 | 4 | A TPM's state could be lost | [Fixed](bugs/libvirt-tpm-is-not-flushed.md). |

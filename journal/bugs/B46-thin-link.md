@@ -1,6 +1,6 @@
 # B46: with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal
 
-**Partly fixed.** With less than about 35 kbit/s for each move, moves can take over 10 s to resume after a heal. With 19 kbit/s, the last one waits 8 to 11 s.
+**Partly fixed.** Promise 4 now holds with 19 kbit/s for each move. The floor is 13. The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** A check from outside, of version 0.2.
 
@@ -33,3 +33,13 @@ That is no cure, so it stays marked as open; the suite accepts either result fro
 The host reports every 1.4 s, so its leader learns of changes later, and may more often find it too quiet to be given new work.
 
 **Review.** A tester tried it on real processes: at 50 kbit/s a move, a reset, a cut and a hang resumed in time. [A black hole](transport-black-hole-on-a-thin-link.md) did not.
+
+## After 0.4
+**Fix.** The patch of [the trials](../crowds-on-one-link.md#a-starved-link) is in. A pre-copy's [hello asks for its first page](B49-starved-agents.md), and its `Proceed` then lists no busy pages, which 80 moves had sent at once and outside the ration.
+After a slow handshake a move gives the welcome 1 s before it probes, and not 20 ms. In one run each, the probes before the last first page fell from 218 to 134 with the first two changes, and to 83 with the third.
+
+@RUNS
+
+**Test.** `storm-too-thin.json` is unchanged, and must now pass in both modes. `AWelcomeIsGivenTimeAfterASlowHandshake` and `OnAStarvedLinkReceiptsSpaceTheFirstAnswers` are its unit tests.
+
+**Cost.** A stream that hangs between a slow handshake and its welcome is left after 1 s. A guest that has had its first page may still wait 12 s for its next.

@@ -1,6 +1,6 @@
 # B49: with both agents running 8% of the time, out of phase, a resume took over 10 s
 
-**Partly fixed.** Where both agents get the CPU less often than every 1.6 s, a move with no blocked vCPU can take over 10 s to resume. For a pre-copy, that goes for every 2.5 s, and with a blocked vCPU for every 3.3 s.
+**Fixed,** down to its floor: both agents must get the CPU every 3.3 s. The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** A check from outside, of version 0.2.
 
@@ -30,3 +30,21 @@ The hybrid case with `PERIOD_S=3` is expected to fail. It resumes after 10.5 s, 
 **Cost.** A hung handshake is given up 50 ms later.
 
 **Review.** A second reader read the change and found nothing.
+
+## After 0.4
+**Fix.** A pre-copy's hello asks for its next page, in a new field. The source serves it only where it would have sent `Proceed` with its welcome, and says so there. Otherwise the destination drops that fetch, so a source of 0.4 needs no change.
+A split guest that has waited for no page for a second asks for one in its hello too, if its handshake was slow or a host is overworked.
+
+| period of 3 s | before, s | after, s |
+| --- | --- | --- |
+| a pre-copy | 10.5 | 7.5 |
+| an idle split guest | 13.5 | 7.5 |
+
+**The floor.** A source gives a page only to a host that has proved its key on this connection. That takes four flights: the destination's greeting, the source's challenge, the destination's proof with its hello, and the page.
+The destination may wait a period to see the heal, and each flight waits half a period for its reader. Three periods fit in 10 s only if each is under 3.3 s. Fewer flights would need early data, which can be replayed, and a hello fences the source's channel.
+
+These rarer resumes still take one to three periods more: a pre-copy whose agent has restarted or whose other end is of 0.4, and an idle guest whose dirty sync has not begun.
+
+**Test.** `PERIOD_S=3 starved_agents_resume_late` must now pass, as must its new form `idle`. `precopy_resumes_beside_0_4` has either end of 0.4. The unit tests are `AResumesFirstPageNeedsNoFetchButTheHello` and `APrecopyGoesOnIfItsSourceIgnoresTheHellosFetch`.
+
+**Cost.** `Hello` and `Welcome` have a new field each. A pre-copy that resumes so keeps its first list of busy pages, as one with no outage does.

@@ -1,6 +1,6 @@
 # transport-black-hole-on-a-thin-link: on a thin link, getting round a black hole takes 12 to 25 s or more
 
-**Partly fixed.** The slowest guest now gets its next page after 7 to 9.5 s as a rule. That is close to the limit, and one run with twelve guests took 13 s.
+**Fixed.** The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** A tester of the transport's fixes.
 
@@ -36,3 +36,18 @@ We guessed that this guest's one padded pong had come just before the black hole
 **Cost.** On a starved link, one more packet for each page that waits over 3 s, and a handshake 3 s sooner for a channel that is silent.
 
 **Review.** A tester read the change, and found no way to lose or mix up a page: it changes only when a probe or a padded ping is sent. In one more run of the case on 0.3 Mbit/s, and one on 3 Mbit/s, the slowest page came after 8.4 and 7.4 s. No other scene was tried.
+
+## After 0.4
+**Fix.** The patch of [the trials](../crowds-on-one-link.md#a-starved-link) is in. That cured twelve guests on 0.6 Mbit/s, but on 0.3 a channel was still given up while its move was proving small segments, and dialled again with full ones.
+So a split guest whose channel is given up now takes the small segments that it has proved. Its probe is not pinged again during its trial, and on a starved link a probe gets 3 s for each step, and not 1.5.
+
+| twelve guests: the slowest page, s | 0.4 | the patch | and those changes |
+| --- | --- | --- | --- |
+| 0.6 Mbit/s | 13 in a fifth of the runs | 6.3 to 7.6, in four runs | 6.2 to 6.8, in four |
+| 0.3 Mbit/s | not run | over 13 in four runs of six | 8.2 to 8.5, in four |
+
+One move telling its host's others was not built. The first finds small segments after 3.3 s, when the others are already asking for their padded pongs, so it would gain little in these scenes.
+
+**Test.** `black_hole_on_a_thin_link` must now pass, with six guests and with twelve. `ASplitGuestWhoseChannelIsGivenUpTakesTheSmallSegmentsThatItHasProved` and the patch's unit tests hold the causes.
+
+**Cost.** A split guest may take small segments by luck a little more often. It goes back once full ones have been steady for 2 s.

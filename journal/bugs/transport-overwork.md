@@ -1,6 +1,6 @@
 # transport-overwork: hosts with many moves and too little CPU made themselves slower still
 
-**Partly fixed.** Where an agent with 20 moves gets about a twentieth of a core, a few resumes still take over 10 s.
+**Partly fixed.** An agent with 20 moves now keeps promise 4 with a fortieth of a core, but not with a sixtieth. The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** CI, on a VM whose host was taking much of its CPU time.
 
@@ -41,3 +41,36 @@ The unit tests don't notice if the destination fails to tell its path finder tha
 **Review.** A tester read the change, and found no way to lose or mix up a page: it changes only waits and the pace of bulk fetches. No overworked host was tried on real processes. By reading, a path that drops large packets is left later: 3 s before a probe, and 4 s more before small segments, which is most of promise 4's 10 s. The table's runs were all made before the limit became 16.
 
 **Review.** A tester tried to break the earlier probe, only by reading. It changes one wait, and can't lose a page. A stream that hangs while its move is still rationed, as after a resume, counts as congested and still waits 3 s. Earlier probes also mean more handshakes, which were this bug's cause, and no run on ten cores has been made with them.
+
+## After 0.4
+**Causes.** We logged each step of each dial, with 320 guests and 32 hosts on two cores. Most of a late resume was spent before its handshake, or on one that was thrown away.
+1. A socket counted as old after 450 ms, and an old one that connected on a short path was dropped for a fresh one. A thread that was always that late dropped every connection.
+2. Each turn in the queue of dials cost a wake-up of that thread. With the first cause, a dial took 3 to 8 s to send its first byte.
+3. When a channel was given up, its probe was dropped too, however far it had come, and a new dial joined the queue.
+4. A proved probe waited four times as long as its pong had taken, and was pinged again meanwhile.
+5. A host with under 16 moves is never overworked, and gave each dial up after 1.5 s, before its late thread had come to it.
+
+**Fix.** No SYN is sent beside one that has been answered. An overworked host's urgent dials don't queue, its probe stands in for a channel that is given up, and a proved probe takes over at once. On any host, a dial whose thread is late gets 5 s for each step.
+
+| hung streams in the first minute of that scene, one run each, at a load of 260 to 310 on 32 cores | slowest resume, s | late resumes and blocks |
+| --- | --- | --- |
+| as it was | 16.3, and 25.6 in a whole run | 21, and 38 |
+| with only the fixes for [thin links](B46-thin-link.md) | 25.4 | 77 |
+| and causes 2, 3 and 4 | 13.3 | 8 |
+| and cause 1 | 9.4 | 0 |
+
+The fifth cause showed in `storm-thinnest` on less than one core. Its fix has a unit test, and that scene was not run again.
+
+| `overworked_pair_resumes_late`: the slowest resume, s | before | after |
+| --- | --- | --- |
+| a fortieth of a core, a hang | 9.8 | 7.2 to 9.9 in four runs; 4.3 to 9.4 in three of a pre-copy |
+| a sixtieth, a hang | 20.8; 13.8 for a pre-copy | 10.3; 9.6 |
+| a sixtieth, a cut | 11.7 | 6.4 |
+
+**What is left.** A handshake cost each end about 2 ms, and its thread got under 1% of a core while it was ready to run, since the agent's other threads share what the agent gets. So twenty take about 5 s.
+With all of the agent's share they would fit in 10 s on 1/250 of a core, which is the floor for these handshakes. Between that and a fortieth it is still a bug. A higher weight for that thread, and one handshake for a pair of hosts, were not tried.
+
+**Test.** `overworked_pair_resumes_late` gives each agent a twentieth of a core, and must pass. With `PARTS=80` it is expected to fail. A fortieth is too near the limit for the suite, so the causes are held by unit tests:
+`AThreadThatIsAlwaysLateKeepsAConnection`, `AnOverworkedHostsProbeStandsInForAChannelThatIsGivenUp`, `AnOverworkedHostTakesAProbeAsSoonAsItIsProved` and `ADialWaitsForItsLateThreadButNotForEver`. The second cause has none. `in-flight-2000` has no excuse any more.
+
+**Cost.** One `poll` for each waiting socket before a further SYN. An overworked host may put all of its urgent handshakes on a thin link at once.
