@@ -38,7 +38,12 @@ The host reports every 1.4 s, so its leader learns of changes later, and may mor
 **Fix.** The patch of [the trials](../crowds-on-one-link.md#a-starved-link) is in. A pre-copy's [hello asks for its first page](B49-starved-agents.md), and its `Proceed` then lists no busy pages, which 80 moves had sent at once and outside the ration.
 After a slow handshake a move gives the welcome 1 s before it probes, and not 20 ms. In one run each, the probes before the last first page fell from 218 to 134 with the first two changes, and to 83 with the third.
 
-@RUNS
+| the slowest resume, s | post-copy | hybrid |
+| --- | --- | --- |
+| 19 kbit/s, ten runs each at a load of about 100 on 32 cores | 5.6 to 7.9 | 6.6 to 7.4 |
+| 14 kbit/s, one run each | 19.1 | 14.1 |
+
+**What is left.** The floor assumes that no packet is lost, and the lab's thin link queues only three. So between 13 and 19 kbit/s a resume can still be late. `storm-near-the-floor.json` shows that, and is expected to fail by promise 4 alone. A smaller handshake was not tried.
 
 **Test.** `storm-too-thin.json` is unchanged, and must now pass in both modes. `AWelcomeIsGivenTimeAfterASlowHandshake` and `OnAStarvedLinkReceiptsSpaceTheFirstAnswers` are its unit tests.
 

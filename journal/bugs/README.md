@@ -3,9 +3,10 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (7)
+## Open (8)
 | | |
 | --- | --- |
+| [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
 | [host-without-landlock-draws-every-guest](memory-host-without-landlock-draws-every-guest.md) | a host that can start no model guest is chosen for each new one |
@@ -14,17 +15,15 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-flapping-rack-loses-its-witness](rolls-flapping-rack-loses-its-witness.md) | a roll patches all of a flapping rack, and then halts for its flaps |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 
-## Partly fixed (6)
+## Partly fixed (4)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
-| [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
-| [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (615)
+## Fixed (618)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -75,6 +74,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B45](B45-jobs-that-never-end.md) | an urgent evacuation waited for ever behind a job that stood still |
 | [B47](B47-late-stale-frames.md) | stale frames that woke after a minute were not counted |
 | [B48](B48-precopy-needs-a-controller.md) | a source that restarted in pre-copy needed a controller to finish |
+| [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [B50](B50-disks-swapped.md) | a moved VM wrote to its other disk if two disks' paths were swapped |
 | [B51](B51-abort-forgotten.md) | a confirmed abort was forgotten by the next leader |
 | [B52](B52-after-move-command.md) | a controller's restart dropped after-move commands, or let one overtake its before-move command |
@@ -484,6 +484,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [plan-says-that-it-fits](plan-says-that-it-fits.md) | `ferry plan` said "It fits" of rolls that could not be done |
 | [planner-kept-spread-narrows](planner-kept-spread-narrows.md) | a group gathered in one rack although its policy forbade that |
+| [precopy-stays-in-a-black-hole-for-bulk](precopy-stays-in-a-black-hole-for-bulk.md) | a pre-copy whose bulk lanes lost their large packets never ended |
 | [recover-discards-a-newer-disk](recover-discards-a-newer-disk.md) | a recovery dropped confirmed writes that another member's sound disk held |
 | [replaced-member-still-votes](replaced-member-still-votes.md) | a store member that was replaced at another address still counted towards the majority |
 | [restore-deletion-misses-a-presumed-loss](restore-deletion-misses-a-presumed-loss.md) | after a second restore, a deletion was called done while its guest ran |
@@ -629,6 +630,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
 | [black-hole-for-bulk-lanes-is-never-left](transport-black-hole-for-bulk-lanes-is-never-left.md) | a split guest stayed on a path that dropped its bulk lanes' large packets |
+| [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
 | [restart-forgets-a-moves-route](transport-restart-forgets-a-moves-route.md) | a restarted destination dialled only what its first order had named |
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
 | [slow-forwarders-are-never-replaced](transport-slow-forwarders-are-never-replaced.md) | a split guest took turns among three slow forwarders |

@@ -5,9 +5,14 @@ agents share one core with loops that never sleep. Linux divides it equally amon
 of them has its own. PARTS is the number of those. With `cut`, the path is cut and then heals.
 """
 
+import os
 import random
+import subprocess
+import sys
+import time
 
-from fleet import *
+from fleet import MODE, main, within
+
 from tests.integration.rigs.agents import Agents
 
 MOVES = 20

@@ -3,7 +3,10 @@
 Today's hello asks for a first page, which a source of 0.4 ignores.
 """
 
-from fleet import *
+import sys
+
+from fleet import main
+
 from tests.integration.rigs import previous_release
 from tests.integration.rigs.agents import Agents
 

@@ -33,9 +33,9 @@ void Destination::on_channel_closed(Time now) {
   const bool failed_attempt = std::holds_alternative<Dialing>(channel_);
   const Duration wait =
       kLeastRedialWait + Duration(jitter_()) % (kMostRedialWait - kLeastRedialWait);
-  const bool only_bulk_failed =
-      std::holds_alternative<Agreed>(channel_) && !finder_.unanswered() &&
-      ((last_failure() == kNoBulkLane && pulls_final_pages()) || (last_failure() == kSilence && puller_.awaits_answers()));
+  const bool only_bulk_failed = std::holds_alternative<Agreed>(channel_) && !finder_.unanswered() &&
+                                ((last_failure() == kNoBulkLane && pulls_final_pages()) ||
+                                 (last_failure() == kSilence && puller_.awaits_answers()));
   if (only_bulk_failed && ++bulk_failures_ >= kBulkFailuresToLeave) finder_.on_bulk_lost(now);
   channel_ = Down{failed_attempt ? now + wait : now};
   resuming_ = resuming_ || !failed_attempt;
@@ -86,7 +86,8 @@ void Destination::keep_channel(Time now) {
     // An overworked host's dials queue for their handshakes, and a new dial would join at the back.
     const bool may_queue = patience().is_overworked(now);
     channel_ = Dialing{
-        .give_up_at = now + (may_queue ? patience().silence_limit(now) : settings().silence_limit), .since = now};
+        .give_up_at = now + (may_queue ? patience().silence_limit(now) : settings().silence_limit),
+        .since = now};
     if (choice) {
       take_probe(*choice, now);
     } else {
@@ -119,7 +120,8 @@ void Destination::on_lane_connected(LaneId lane, Time now, Duration round_trip) 
       dial_bulk_lanes();
     }
   }
-  channel_ = Dialing{.give_up_at = now + patience().silence_limit(now), .since = now, .connected = true};
+  channel_ =
+      Dialing{.give_up_at = now + patience().silence_limit(now), .since = now, .connected = true};
 }
 
 void Destination::on_lane_up(LaneId lane, Time now, size_t segment_bytes) {
@@ -165,7 +167,8 @@ void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
   hello.set_state_bytes_held(arriving ? arriving->bytes.size() : std::get<Loading>(state_).size);
   ask_for_first_page(hello, now);
   channel_ = Dialing{.give_up_at = now + patience().silence_limit(now),
-                     .since = now, .connected = true,
+                     .since = now,
+                     .connected = true,
                      .bytes = wire_bytes(message),
                      .asked_for_copy = hello.has_first_copy()};
 }
@@ -185,9 +188,10 @@ void Destination::ask_for_first_page(wire::Hello& hello, Time now) {
   const bool is_idle = !fetch && phase() == DestinationPhase::kStarted && !record_.arrived_whole &&
                        now >= finder_.progress_at() + kTimeToNextFault;
   const auto* dialing = std::get_if<Dialing>(&channel_);
-  const bool is_slow =
-      patience().is_overworked(now) || (dialing && dialing->connected && now - dialing->since >= kSlowHandshake);
-  if (is_idle && is_slow && passes(HoldPoint::kPostcopy) && may_pull_bulk()) fetch = puller_.resume_final(now);
+  const bool is_slow = patience().is_overworked(now) ||
+                       (dialing && dialing->connected && now - dialing->since >= kSlowHandshake);
+  if (is_idle && is_slow && passes(HoldPoint::kPostcopy) && may_pull_bulk())
+    fetch = puller_.resume_final(now);
   if (fetch) *hello.mutable_blocked() = std::move(*fetch);
 }
 
@@ -216,7 +220,8 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
     for (const uint32_t lane : std::exchange(*early_lanes_, {})) say_hello(lane, {}, now);
   }
   puller_.on_ledger_heard(welcome.agreed() || welcome.map_from() > 0);
-  channel_ = Agreed{.told = hello_phase_, .puts_off_lanes = welcome.proceeds(), .keeps_order = copies_on};
+  channel_ =
+      Agreed{.told = hello_phase_, .puts_off_lanes = welcome.proceeds(), .keeps_order = copies_on};
   if (phase() == DestinationPhase::kPrepared && !welcome.proceeds()) pinger_.demand_proof();
   if (welcome.agreed()) {
     on_reconciled(bytes);
@@ -265,7 +270,10 @@ void Destination::open_bulk_lanes(Agreed& agreed, Time now) {
   const bool crowded =
       window.is_starved() || ((window.is_rationed() || holds_bulk_back(now)) && !installed_at_);
   if ((crowded && puller_.awaits_answers()) || yields_to_handshakes(now)) return;
-  if (window.is_starved() && pulls_final_pages() && installed_at_ && now < *installed_at_ + kTimeToNextFault) { return; }
+  if (window.is_starved() && pulls_final_pages() && installed_at_ &&
+      now < *installed_at_ + kTimeToNextFault) {
+    return;
+  }
   agreed.lanes_due_at = now + 4 * settings().silence_limit;
   if (!early_lanes_) dial_bulk_lanes();
 }

@@ -159,7 +159,9 @@ void PathFinder::on_dial_done() {
   if (tests_size(path_)) stalled_since_[path_.fallback].reset();
 }
 
-void PathFinder::on_bulk_lost(Time now) { size_suspected_until_ = now + (channel_.pages_missing > 0 ? kSuspicionLasts : kSuspicionBars); }
+void PathFinder::on_bulk_lost(Time now) {
+  size_suspected_until_ = now + (channel_.pages_missing > 0 ? kSuspicionLasts : kSuspicionBars);
+}
 
 bool PathFinder::is_refuge(Path path) const {
   return size_suspected_until_ && tests_size(path_) && path.small_segments &&
@@ -223,7 +225,8 @@ Time PathFinder::doubted_at(Path path) const {
   // long: its channel would be given up just as the probe began, and dialled again on the same
   // path.
   if (!asked_at_ || !channel_.guest_at_stake) return progress_at_ + wait;
-  const Time silent_at = *asked_at_ + (channel_.pages_missing > 0 ? kSilentWhileSplit : kNoProgress);
+  const Time silent_at =
+      *asked_at_ + (channel_.pages_missing > 0 ? kSilentWhileSplit : kNoProgress);
   return std::min(progress_at_ + wait, std::max(progress_at_ + kNoProgress, silent_at));
 }
 
@@ -232,8 +235,9 @@ Time PathFinder::doubted_at(Path path) const {
 bool PathFinder::stands_in(const Candidate& candidate) const {
   if (!candidate.probe || !channel_.is_down) return false;
   if (candidate.path == path_) return channel_.is_overworked;
-  return channel_.pages_missing > 0 && candidate.path.small_segments && candidate.probe->proved_at &&
-         stalled_since_[candidate.path.fallback] && candidate.path.fallback == path_.fallback;
+  return channel_.pages_missing > 0 && candidate.path.small_segments &&
+         candidate.probe->proved_at && stalled_since_[candidate.path.fallback] &&
+         candidate.path.fallback == path_.fallback;
 }
 
 bool PathFinder::has_stand_in() const {
@@ -315,14 +319,15 @@ Time PathFinder::next_ping_at(const Candidate& candidate) const {
   // A probe can't take over while its pong is on the way, so a split guest's short trial has none.
   const bool is_on_trial = channel_.pages_missing > 0 && !candidate.path.is_better_than(path_);
   const Time last = is_on_trial ? std::max(*probe.proved_at, probe.trusted_at) : *probe.proved_at;
-  return std::min(last + kSteadyPingInterval,
-                  outdated ? overdue_at(candidate.path) : Time::max());
+  return std::min(last + kSteadyPingInterval, outdated ? overdue_at(candidate.path) : Time::max());
 }
 
 Time PathFinder::timeout_at(const Candidate& candidate) const {
   const std::optional<Time>& since = candidate.probe->waiting_since;
   if (!since) return Time::max();
-  const uint32_t doublings = channel_.is_overworked ? kMostTimeoutDoublings : candidate.timeouts + (channel_.is_starved ? 1 : 0);
+  const uint32_t doublings = channel_.is_overworked
+                                 ? kMostTimeoutDoublings
+                                 : candidate.timeouts + (channel_.is_starved ? 1 : 0);
   return *since + kProbeTimeout * (1 << std::min(doublings, kMostTimeoutDoublings));
 }
 

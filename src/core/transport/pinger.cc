@@ -76,9 +76,10 @@ Time Pinger::size_doubted_at() const {
 }
 
 Time Pinger::deadline() const {
-  return std::min({fault_awaits_turn_ ? size_doubted_at() : Time::max(),
-      ping_at(urgent_awaited_since_, std::max(kLeastUrgentWait, kUrgentRoundTrips * round_trip())),
-      ping_at(any_awaited_since_, std::max(kLeastOtherWait, kOtherRoundTrips * round_trip()))});
+  return std::min(
+      {fault_awaits_turn_ ? size_doubted_at() : Time::max(),
+       ping_at(urgent_awaited_since_, std::max(kLeastUrgentWait, kUrgentRoundTrips * round_trip())),
+       ping_at(any_awaited_since_, std::max(kLeastOtherWait, kOtherRoundTrips * round_trip()))});
 }
 
 std::optional<wire::LaneMessage::Ping> Pinger::poll(Awaited awaited, bool unanswered, Time now) {
