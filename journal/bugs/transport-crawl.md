@@ -1,6 +1,6 @@
 # transport-crawl: after an outage, moves can stay slow if their round trips vary
 
-**Partly fixed.** On hosts that are very short of CPU, moves have stayed near 1 Mbit/s each for 10 s after an outage. Three causes are fixed and a fourth is known. Pre-copies still crawl where 16 hosts share under one core.
+**Partly fixed.** All four known causes are fixed. But the last scene that crawled, with 16 hosts' pre-copies on under one core, has not been run again. The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** The suite, under load.
 
@@ -50,3 +50,11 @@ The three scenarios above are therefore still expected to fail if crawls are all
 A crowd whose own queue outlasts a beat would now tolerate it, and its faults would wait longer.
 
 **Review.** A tester read the changes to the pacer and the ration, and found no gap.
+
+## After 0.4
+The fourth cause's patch is in: a calm ration makes up for a late thread, as `ARationOutgrowsLateThreadsOnceLossesHaveCeased` shows. No scenario is excused for a crawl any more.
+
+No move crawled in ten runs of the suite's small thin storms, or in twenty of `storm-too-thin`, at a load of 85 to 280 on 32 cores. Nor did one in `storm-thinnest` on two shared cores, in hybrid mode.
+
+The scene that crawled takes cores from everything on the machine, so it needs one to itself. In its place we ran `storm-thinnest` on one shared core. That showed nothing of crawls, with or without the fix, since the lab itself stood still for minutes. So there is no expected failure.
+If it still crawls, the best lead is the window of 600 ms.

@@ -1,6 +1,6 @@
 # transport-stolen-cores: moves are several times slower on a machine that keeps losing its cores
 
-**Partly fixed.** The pacer no longer adds to the slowdown. But a host still sends only while it has its cores, and the fix has been measured only where the loss of cores was imitated.
+**Fixed.** The pacer no longer adds to the slowdown. What is left is a limit. The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** The suite, on a VM whose host was busy.
 
@@ -41,3 +41,9 @@ But four capped moves that together filled an uplink made their guests wait twic
 With that rule, six more runs of each overlapped, on a busy machine: a mean wait of 1.0 to 2.6 ms, against 1.2 to 1.8 ms before either change. That is too noisy to rule out a small cost.
 
 **Review.** A second tester ran the four capped moves on real processes, eight times each with the programs of `8d6063c` and with the rule for caps, in turn, on a busy machine. No run broke a promise. The mean wait was 0.8 to 1.9 ms before and 0.9 to 1.8 ms after, and was higher after in five pairs of eight. So the doubling is gone, and a small cost can't be ruled out.
+
+## After 0.4
+**The limit.** A host sends nothing while it has no core, and a link's idle time can't be made up. So the floor is plain TCP's rate on the same cores, which the figures above put at 2.1 Gbit/s of 3.7 with half of each core gone.
+One move keeps 0.78 to 0.89 of that, and a crowd 0.85 to 1.05. The rest is the price of a short queue for other guests' faults, and no promise depends on it. These were not measured again.
+
+No scenario is excused for this any more, and their time limits are as they were. The suite prints the share of the CPU that was stolen from each.

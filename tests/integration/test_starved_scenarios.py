@@ -14,7 +14,6 @@ import pytest
 
 from tests.lab import system
 from tests.lab.plan import placement
-from tests.integration.rigs.known_issues import expect_failure_if_moves_only_crawled
 
 FILLED_MIB = 16 * 1024
 BURST_S = 10  # at least; scenarios once failed in bursts of 8 and 10 s
@@ -52,5 +51,4 @@ def test_beside_a_neighbour_that_fills_memory(name, mode, cue, after_s, tmp_path
         assert lab.poll() is None, "the run ended before its neighbour came"
         fill_fresh_memory()
         print(lab.stdout.read())
-    expect_failure_if_moves_only_crawled(report)
     assert json.loads(report.read_text())["violations"] == [] and lab.returncode == 0
