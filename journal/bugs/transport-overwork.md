@@ -44,7 +44,7 @@ The unit tests don't notice if the destination fails to tell its path finder tha
 
 ## After 0.4
 **Causes.** We logged each step of each dial, with 320 guests and 32 hosts on two cores. Most of a late resume was spent before its handshake, or on one that was thrown away.
-1. A socket counted as old after 450 ms, and an old one that connected on a short path was dropped for a fresh one. A thread that was always that late dropped every connection.
+1. A socket counted as old after 450 ms, and an old one that connected on a short path was dropped for a fresh one. A thread that was that late dropped connection after connection.
 2. Each turn in the queue of dials cost a wake-up of that thread. With the first cause, a dial took 3 to 8 s to send its first byte.
 3. When a channel was given up, its probe was dropped too, however far it had come, and a new dial joined the queue.
 4. A proved probe waited four times as long as its pong had taken, and was pinged again meanwhile.
@@ -71,6 +71,6 @@ The fifth cause showed in `storm-thinnest` on less than one core. Its fix has a 
 With all of the agent's share they would fit in 10 s on 1/250 of a core, which is the floor for these handshakes. Between that and a fortieth it is still a bug. A higher weight for that thread, and one handshake for a pair of hosts, were not tried.
 
 **Test.** `overworked_pair_resumes_late` gives each agent a twentieth of a core, and must pass. With `PARTS=80` it is expected to fail. A fortieth is too near the limit for the suite, so the causes are held by unit tests:
-`AThreadThatIsAlwaysLateKeepsAConnection`, `AnOverworkedHostsProbeStandsInForAChannelThatIsGivenUp`, `AnOverworkedHostTakesAProbeAsSoonAsItIsProved` and `ADialWaitsForItsLateThreadButNotForEver`. The second cause has none. `in-flight-2000` has no excuse any more.
+`ALateThreadKeepsAConnectionThatOpenedPromptly`, `AnOverworkedHostsProbeStandsInForAChannelThatIsGivenUp`, `AnOverworkedHostTakesAProbeAsSoonAsItIsProved` and `ADialWaitsForItsLateThreadButNotForEver`. The second cause has none. `in-flight-2000` has no excuse any more.
 
 **Cost.** One `poll` for each waiting socket before a further SYN. An overworked host may put all of its urgent handshakes on a thin link at once.

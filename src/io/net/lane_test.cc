@@ -1,6 +1,7 @@
 #include "io/net/lane.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -219,33 +220,32 @@ TEST_F(WatchedPayload, IsSentAsItWasShownThoughItChangesMeanwhile) {
   EXPECT_TRUE(std::ranges::equal(std::span(sent).subspan(4, kPageBytes), first_page));
 }
 
-TEST(LaneDialer, AThreadThatIsAlwaysLateKeepsAConnection) {
-  // A reactor's thread never ends, so all that its tasks use must last too.
-  static Reactor& reactor = *new Reactor("late");
-  static std::promise<bool> has_connected;
-  static bool is_over = false;
-  static int rounds = 0;
-  static constexpr auto end = [](bool connected) {
-    if (!std::exchange(is_over, true)) has_connected.set_value(connected);
-  };
-  static void (*const dawdle)() = [] {
-    if (++rounds == 10) end(false);
-    if (is_over) return;
-    reactor.post(dawdle);
-    std::this_thread::sleep_for(500ms);
+TEST(LaneDialer, ALateThreadKeepsAConnectionThatOpenedPromptly) {
+  static Reactor& reactor = *new Reactor("late");  // its thread never ends
+  std::promise<Fd> accepted;
+  bool is_first = true;
+  const auto on_accept = [&](Fd socket) {
+    if (std::exchange(is_first, false)) accepted.set_value(std::move(socket));
   };
   EventLoop loop;
-  const auto listener = Listener::open(loop, "127.0.0.1:0", [](Fd) {}).value();
-  reactor.post(dawdle);
-  dial_lane(reactor, credentials(),
-            {.address = "127.0.0.1:" + std::to_string(listener->port()),
-             .still_wanted = [] { return !is_over; },
-             .on_connected = [](Duration) { end(true); },
-             .on_done = [](const auto&) {}});
-  EXPECT_TRUE(has_connected.get_future().get());
-  std::promise<void> is_idle;
-  reactor.post([&] { is_idle.set_value(); });
-  is_idle.get_future().wait();
+  const auto listener = Listener::open(loop, "127.0.0.1:0", on_accept).value();
+  const auto ended = std::make_shared<std::promise<void>>();
+  reactor.post([port = listener->port(), ended] {
+    // So the dial's timer rings before the thread has looked at its socket.
+    reactor.post([] { reactor.post([] {}); });
+    dial_lane(reactor, credentials(),
+              {.address = "127.0.0.1:" + std::to_string(port),
+               .still_wanted = [] { return true; },
+               .on_done = [ended](const auto&) { reactor.post([ended] { ended->set_value(); }); }});
+    reactor.post([] { std::this_thread::sleep_for(500ms); });
+  });
+  {
+    const Fd first = accepted.get_future().get();
+    pollfd readable{.fd = first.get(), .events = POLLIN};
+    ASSERT_EQ(::poll(&readable, 1, -1), 1);
+    EXPECT_FALSE(drain(first).empty());
+  }
+  ended->get_future().wait();
 }
 
 }  // namespace
