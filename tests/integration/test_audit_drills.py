@@ -95,6 +95,18 @@ def a_host_is_patched_twice(record):
 
 
 @caught_by("patches_are_safe_and_come_once")
+def a_sound_host_is_retried_and_patched_again(record):
+    patch = next(call for call in record.patch_calls if not call.failed)
+    when = record.samples[-1].time + 60
+    record.samples.append(SimpleNamespace(began=when, time=when, hosts={patch.host: []}))
+    add_call(record, f"hosts/{patch.host}/retry", {}, when + 10, method="POST")
+    for asked in (when, when + 20):
+        run = vars(patch) | {"asked": asked, "time": asked, "level": "another"}
+        record.patch_calls.append(SimpleNamespace(**run))
+        record.patch_starts.append((patch.host, asked - 0.1))
+
+
+@caught_by("patches_are_safe_and_come_once")
 def a_host_is_patched_with_its_guest(record):
     for sample in record.samples:
         sample.hosts[record.patch_calls[0].host] = [["tenant", 1, 1]]
