@@ -41,6 +41,13 @@ bool may_run_in_another_cell(const CallPtr& call, const std::vector<Answer>& ans
 // Guests in two cells may share a name, so every cell is asked. A silent cell may have the guest
 // that is meant, so then no guest is changed by its name.
 void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector<Answer>& answers) {
+  // A repeat goes where its first copy did, though that guest may have gone.
+  if (const auto first = std::ranges::find_if(answers, &Answer::has_receipt);
+      first != answers.end()) {
+    Answer earlier = first->receipt();
+    earlier.set_cell(first->cell());
+    return on_found(earlier);
+  }
   std::vector<Answer> by_uid, by_name;
   for (const Answer& answer : answers) {
     for (const api::Vm& vm : answer.vms()) {
@@ -70,6 +77,7 @@ void find_subject(const CallPtr& call, const OnAnswer& on_found) {
   Question search;
   if (call->request.target.path.starts_with("/v1/vms/")) {
     search.set_vm(call->id);
+    search.set_receipt(call->question_for({}).receipt());
     const auto is_enough = [call](const Answer& answer) {
       const auto is_it = [&](const api::Vm& vm) { return is_drawn_uid_of(vm, call->id); };
       return call->request.method == "GET" && std::ranges::any_of(answer.vms(), is_it);
