@@ -36,6 +36,7 @@ Result<> Guest::mark_if_new() const {
   const std::filesystem::path mark = folder_ / "needs-0.4";
   const std::string_view why = is_enrolled_as_it_runs()    ? "it was enrolled as it ran\n"
                                : spec().regions_size() > 1 ? "its memory is in several parts\n"
+                               : draws_on_pools()          ? "it has borrowed huge pages\n"
                                : is_unstarted_vm()         ? kUnstarted
                                                            : "";
   if (!why.empty()) return write_file(mark, why, Readers::kEveryone);
