@@ -145,6 +145,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [independent-check-0.3](independent-check-0.3.md) | an operator with bad luck, against 0.3's rolls and status |
 | [promise-checks](promise-checks.md), [promise-checks-of-0.2](promise-checks-of-0.2.md) | every run of the check of clients' records, and what each broke |
 | [weakened-promises](weakened-promises.md) | how each promise that 0.4 had weakened, and each contradiction among its documents, was settled |
+| [wrong-answers-of-0.4](wrong-answers-of-0.4.md) | those that its documents and journal admitted: which were fixed, and which nobody has run |
 | [simulator-campaigns](simulator-campaigns.md), [chaos-runs](chaos-runs.md) | the long runs of the simulator, of chaos and of the fuzzers, and what each found |
 | [qemu-baseline](qemu-baseline.md) | QEMU 7.2's post-copy, by link speed, access pattern, TLS and length of cut |
 | [stock-hosts](stock-hosts.md) | what Debian 12 and 13 needed, as they ship, to run and move a KVM guest |

@@ -698,3 +698,39 @@ That reason shows that the backup had it as alive. The rule lets `presumed_lost`
 | 143239 | `hybrid defaults,grey,real_vms,lost_store` | 6,789 | 68 | 75 | held |
 
 In 143229 a guest was `presumed_lost` for 2 s after its deletion. The record shows that the cell's leader then ran 0.3, so this is [a bug that 0.4 fixed](bugs/status-deleted-guest-is-presumed-lost.md). The rule was not changed, and the run was not repeated.
+
+## With fewer excuses
+*2027-01-09* The rules granted excuses that no promise does. These are gone:
+- A request that got no answer could undo a later one for 25 s, against P102. One that an earlier store had got could do so for ever.
+- A cordon or a label could go with the store, against P127 and P95. Two new rules judge that, and the scene `kept_cordon` gives them cases.
+- A split guest could die with its old process and its source's agent, against P92. It has a new rule, and the scene `dead_agent`.
+- A guest could die with its source although it had arrived whole, or its move had completed, against P155 and P10.
+
+Each of these was shown on a doctored record, with `--tamper`. The recorder still sends no enrolment, and no key with a change other than a job or a command of `ferry`'s.
+
+These runs had the programs of `d0e22d86`, at a load average of 50 to 200. All were judged by the new rules, some from their saved records. The three mixed runs were started twice, since they did not find 0.3's programs at first.
+
+| seed | mode and scenes | requests | handovers | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 263344 | `postcopy real_vms,late_request` | 6,813 | 100 | 68 | held |
+| 263345 | `hybrid defaults,grey,policies,detour` | 5,546 | 44 | 62 | held |
+| 263346 | `postcopy defaults,grey,policies,crowd` | 7,422 | 101 | 69 | held |
+| 263348 | `postcopy defaults,mixed,lost_store` | 6,833 | 113 | 81 | held |
+| 263349 | `hybrid defaults,grey,mixed` | 6,585 | 76 | 79 | held |
+| 263350 | `hybrid defaults,policies,dead_pair,dead_source --without declare_dead` | 5,790 | 70 | 62 | held |
+| 263351 | `postcopy defaults,old_store,wrong_cell,lost_store` | 5,560 | 77 | 70 | held |
+| 263354 | `hybrid defaults,lost_store,late_request,dead_source` | 5,567 | 89 | 52 | held |
+| 263355 | `postcopy lone_image,dead_source --without declare_dead` | 5,486 | 88 | 61 | held |
+| 263356 | `hybrid many_jobs,long_hang` | 6,127 | 56 | 66 | held |
+| 263357 | `postcopy defaults,lost_store,detour --without declare_dead` | 6,573 | 84 | 67 | held |
+| 263358 | `hybrid defaults,policies --without bad_firmware,failed_patch,declare_dead` | 6,895 | 107 | 71 | held |
+| 263359 | `hybrid defaults,grey,real_vms,lost_store` | 6,787 | 87 | 74 | held |
+| 263360 | `hybrid defaults,lost_store,lone_image,late_request` | 6,174 | 73 | 71 | held |
+| 263362 | `postcopy lost_store,lone_image` | 7,309 | 108 | 89 | held |
+| 263365 | `hybrid defaults,lost_store,dead_source` | 6,939 | 86 | 71 | held |
+| 263441 | `hybrid defaults,lost_store,kept_cordon,late_request` | 5,060 | 59 | 58 | held |
+| 263442 | `postcopy dead_agent,dead_source --without declare_dead` | 7,358 | 121 | 74 | held |
+| 263443 | `postcopy lost_store,kept_cordon,dead_agent` | 6,006 | 80 | 72 | held |
+| 263444 | `hybrid defaults,dead_agent,dead_source --without declare_dead` | 6,744 | 107 | 93 | held |
+| 263445 | `hybrid defaults,kept_cordon,dead_agent` | 5,431 | 68 | 64 | held |
+| 263446 | `postcopy defaults,mixed,kept_cordon,dead_agent` | 5,508 | 78 | 71 | held |

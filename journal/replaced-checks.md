@@ -444,3 +444,19 @@ Three later changes have not been checked: the scene of `returning_controller_cl
 - `SilentRacks.TheRestOfTheFleetIsPatchedOnceTheOnlyCanaryHasPassed` has one canary again, with and without an election. With a flapping rack it shows [an open bug](bugs/rolls-flapping-rack-loses-its-witness.md). P166 keeps its exception, which P70 demands.
 - soak_test.cc demands seven soaks of cordoned hosts, neither more nor fewer.
 - `Forecast.OneCanaryOpensOnlyOneMoreCell` has a budget with the default canary again, and counts the added round.
+
+## What has become of the weaker tests
+| test | today |
+| --- | --- |
+| the audit's `patches_are_safe_and_come_once` | Made good. A retry excuses a second patch only after a fault or a failed command on that host. The old rule passes the new tampering `a_sound_host_is_retried_and_patched_again`. Five fresh runs of `--drills` and five of `--rolls` held, and one needed the excuse. |
+| `restore_erases_a_reported_loss` | Made good. The old forms do not wait, and `leaving untold` loses the store first. |
+| `full_memory_folder_is_blamed_on_the_disks` | Made good. It fills every member, and watches for all 40 s. |
+| `test_a_controller_never_takes_one_members_word` | Made good. It cuts a leader off from its second member, and heals the cut. |
+| P140 | Made good. test_store_releases.py and test_upgrade.py run 0.4 too. |
+| tests/stock | Made good by its step `nest`, which had not run when this was written. |
+| `Jobs.ALatePartStartsNothing...` | Made good by `Jobs.ALatePartMovesItsGuestWhileTheOthersAreStillAtWork`. |
+| `running_job_forgets_its_finished_cells` | Its form `cancelled` has a part that ends early again. It was not run against the old bug. |
+| test_events.py | Made good by `test_a_part_that_ended_before_a_restart_is_not_announced_again`. |
+| `rebooted_host_forgets_its_cordon uncordon` | Its form `uncordon old_disks` checks what it lost. |
+| `failed_job_is_announced_as_completed` | **Still narrower.** No part can fail before the others, and 0.3 announces a cancelled job rightly by itself. |
+| the simulator's patch command | **Still narrower.** It always says that no reboot is pending. |

@@ -24,6 +24,23 @@ def test_a_job_of_two_cells_is_announced_as_completed_once_and_only_at_its_end()
 
 
 @sandboxed
+def test_a_part_that_ended_before_a_restart_is_not_announced_again():
+    fleet = Fleet(racks=2, hosts_per_rack=2, racks_per_cell=1)
+    fleet.create("vm", fleet.hosts["r1h0"], mib=64)
+    request = {"kind": "evacuate", "hosts": ["r0h0", "r1h0"], "bandwidth_mbit": 1}
+    job = fleet.submit(request | {"mode": "postcopy"})
+    states = lambda: [event["state"] for event in events(fleet, f"kind=job&job={job}")]
+    ends = lambda: [state for state in states() if state not in ("running", "cancelling")]
+    until(lambda: [move["state"] for move in fleet.moves()] == ["postcopy"], "the handover")
+    fleet.must(f"job cancel {job}")
+    until(lambda: ends() == ["part_cancelled"], "one part to end")
+    fleet.controllers["c0"].restart()
+    fleet.must(f"job change {job} --bandwidth-mbit 0")
+    until(lambda: "cancelled" in ends(), "the job's end to be announced")
+    assert ends() == ["part_cancelled", "part_cancelled", "cancelled"]
+
+
+@sandboxed
 def test_a_job_shows_no_mode_that_it_did_not_name_and_its_move_shows_who_aborted_it():
     fleet = Fleet(flags={"default-mode": "hybrid"})
     fleet.create("vm", fleet.a, mib=64)

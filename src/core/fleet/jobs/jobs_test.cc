@@ -515,6 +515,20 @@ TEST(Jobs, ALatePartStartsNothingUntilItHearsThatTheOthersRun) {
   }
 }
 
+TEST(Jobs, ALatePartMovesItsGuestWhileTheOthersAreStillAtWork) {
+  Rig rig(1, 2, 2048);
+  populate(rig, "r0h0", 1);
+  rig.command(
+      "submit_job { id: 'job' cells: 'cell' cells: 'other' is_late: true request { hosts: 'r0h0' "
+      "} }");
+  rig.run(5s);
+  rig.elect();
+  rig.run(10s);
+  rig.command("job_news { job: 'job' parts { key: 'other' value { state: running } } }");
+  rig.run(60s);
+  EXPECT_EQ(rig.vm("r0h0-0").host(), "r0h1");
+}
+
 TEST(Jobs, ALatePartOfACancelledEvacuationClosesNoHost) {
   Rig rig(1, 2, 2048);
   rig.reboots_safe_hosts = false;

@@ -1,0 +1,39 @@
+# The wrong answers that 0.4's documents and journal admitted
+
+*2027-01-09* A model listed 30 of them at `202b616e`. This is what has become of each.
+
+| what goes wrong | outcome |
+| --- | --- |
+| | **Fixed** |
+| A restore doubts a loss | [restore-doubts-a-loss](bugs/status-restore-doubts-a-loss.md) |
+| A move is `completed` before it is `ran_twice` | [completed-before-ran-twice](bugs/status-completed-before-ran-twice.md) |
+| A cordon's reason names a VM that has left | [Seed 8103](open-leads.md#settled-about-figures-and-events) |
+| A roll completes with a dead guest | [roll-does-not-count-a-death](bugs/jobs-roll-does-not-count-a-death.md) |
+| An enrolled VM's shutdown is called a loss | [unwatched-end-is-a-loss](bugs/libvirt-unwatched-end-is-a-loss.md) |
+| An enrolled VM's hang is not shown | [enrolled-hang-is-not-shown](bugs/libvirt-enrolled-hang-is-not-shown.md) |
+| An election strands a plan for room | [election-loses-a-plan](bugs/jobs-election-loses-a-plan.md) |
+| Every hybrid move is forecast as split | The forecast now [has whole handovers](../docs/guides/planning.md#the-figures) |
+| A list shows an old "safe" | [list-shows-an-old-safe](bugs/api-list-shows-an-old-safe.md), for a host that a roll may open. Any other boots closed |
+| A restart forgets that a VM shares CPUs | [shared-pins](bugs/libvirt-shared-pins.md) |
+| A pool stays short under 0.3 | [going-back-keeps-a-pool-short](bugs/upgrade-going-back-keeps-a-pool-short.md) |
+| A dropped move gets no after-move command | [dropped-move-has-no-after-command](bugs/cells-dropped-move-has-no-after-command.md) |
+| An ended VM is called enrolled | [start-vm-starts-a-second-copy](bugs/deploy-start-vm-starts-a-second-copy.md) |
+| A backup's labels stay | [backup-labels-stay](bugs/status-backup-labels-stay.md) |
+| `patch-host` fails a host that is stopping | [patch-host-fails-a-host-that-is-stopping](bugs/deploy-patch-host-fails-a-host-that-is-stopping.md) |
+| | **Run** |
+| A define on a waiting copy stays behind | Real: [define-on-a-waiting-copy](bugs/libvirt-define-on-a-waiting-copy.md) |
+| A restored roll misjudges reboots | A host that is heard late [is not failed](open-leads.md#settled). That a crash before a planned reboot is forgiven was not run |
+| `ferry-check-config` misses a drop-in's flags | Real. Given an `agent.toml` with no `memory-mib`, it exits with 2 and names that option. Nothing is replaced, and the key can go in the file. Not changed |
+| | **Neither fixed nor run** |
+| `ferry plan` ignores NUMA nodes | True by reading: the forecast has no nodes. It breaks P150 |
+| A destroy shows as `lost` if libvirtd dies before it has reached QEMU's monitor | |
+| An enrolled domain that left just before its host died is called lost | |
+| An evacuation ends before a killed process has, if the agent restarts just then | By reading, only the agent's memory lists such processes |
+| A retracted loss shows again after a slip in the hosts file | |
+| `ferry plan` and a dry run disagree for 3 s after a host returns | |
+| A bricked host is not blamed in an outage of its rack | |
+| An enrolled VM with `placement='auto'` is not bound | |
+| A CPU model with `check='none'` is refused | True by reading. It is refused before any harm |
+| A slow uplink is put down to its hosts | [Fixed for the planner](bugs/jobs-starved-uplink.md), but not for a roll or a concern |
+| ZFS's cache makes a host refuse guests that fit | It needs ZFS |
+| After going back to 0.3, some ends are not announced | 0.3's code can't be mended |
