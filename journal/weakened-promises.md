@@ -30,7 +30,7 @@ That list's Q1 to Q103 were not in the project, and are now [details.md](../test
 | 18 | Hybrid mode needs Linux 6.12, and not 6.7 | Not restored, since it guards P3. Such a VM still moves, by post-copy (Q58). |
 | 19 | A controller's reboot lost a failed patch | [Fixed](bugs/controller-reboot-forgets-a-failed-patch.md). The sentence on what its disk keeps is mended. |
 | | **Contradictions** | |
-| 1 | A resume can take over 10 s | [Fixed](bugs/B07-hung-process-blocks-a-restarted-agent.md) under Yama, and for [thin links](bugs/B46-thin-link.md) and [starved agents](bugs/B49-starved-agents.md). |
+| 1 | A resume can take over 10 s | [Fixed](bugs/B07-hung-process-blocks-a-restarted-agent.md) under Yama, and partly for [thin links](bugs/B46-thin-link.md) and [starved agents](bugs/B49-starved-agents.md). |
 | 2 | `ran_twice`, against promise 1 | Ferry never resumes that copy, and `virsh resume` is refused. Root can force it. The promise's page now says so. |
 | 3 | With no power probe a loss is only presumed | A dead host and a silent one look alike, and P30 forbids a guess. A limit. |
 | 4 | A TPM's state could be lost | [Fixed](bugs/libvirt-tpm-is-not-flushed.md). |

@@ -1,6 +1,6 @@
 # B49: with both agents running 8% of the time, out of phase, a resume took over 10 s
 
-**Fixed,** down to its floor: both agents must get the CPU every 3.3 s. The last section is today's, and the rest is as 0.4 left it.
+**Partly fixed.** After a cut, a resume is at its floor: both agents must get the CPU every 3.3 s. To leave a hung stream in time, they need it about every second. The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** A check from outside, of version 0.2.
 
@@ -43,8 +43,19 @@ A split guest that has waited for no page for a second asks for one in its hello
 **The floor.** A source gives a page only to a host that has proved its key on this connection. That takes four flights: the destination's greeting, the source's challenge, the destination's proof with its hello, and the page.
 The destination may wait a period to see the heal, and each flight waits half a period for its reader. Three periods fit in 10 s only if each is under 3.3 s. Fewer flights would need early data, which can be replayed, and a hello fences the source's channel.
 
-These rarer resumes still take one to three periods more: a pre-copy whose agent has restarted or whose other end is of 0.4, and an idle guest whose dirty sync has not begun.
+**What is left.** A hung stream must first be noticed, and its probe proved. These are single runs:
 
-**Test.** `PERIOD_S=3 starved_agents_resume_late` must now pass, as must its new form `idle`. `precopy_resumes_beside_0_4` has either end of 0.4. The unit tests are `AResumesFirstPageNeedsNoFetchButTheHello` and `APrecopyGoesOnIfItsSourceIgnoresTheHellosFetch`.
+| period, s | before, s | after, s |
+| --- | --- | --- |
+| 1 | 7.2 | 4.2 |
+| 1.5 | over 25 | 13.8 |
+| 2 | over 25 | 20.5 |
+| 3 | over 25 | over 25 |
+
+By the code, each stop of the agent renews its lanes' patience, so the channel is never given up for silence. And a probe counts that stop against its 1.5 s, as a dial once did. No fix has been tried.
+
+By the code too, these rarer resumes still take one to three periods more: a pre-copy whose agent has restarted or whose other end is of 0.4, and an idle guest whose dirty sync has not begun.
+
+**Test.** `PERIOD_S=3 starved_agents_resume_late` must now pass, as must its new form `idle`. Its form `hang` is expected to fail. `precopy_resumes_beside_0_4` has either end of 0.4. The unit tests are `AResumesFirstPageNeedsNoFetchButTheHello` and `APrecopyGoesOnIfItsSourceIgnoresTheHellosFetch`.
 
 **Cost.** `Hello` and `Welcome` have a new field each. A pre-copy that resumes so keeps its first list of busy pages, as one with no outage does.

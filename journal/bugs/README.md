@@ -15,14 +15,15 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-flapping-rack-loses-its-witness](rolls-flapping-rack-loses-its-witness.md) | a roll patches all of a flapping rack, and then halts for its flaps |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 
-## Partly fixed (3)
+## Partly fixed (4)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
+| [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 
-## Fixed (621)
+## Fixed (620)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -73,7 +74,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [B45](B45-jobs-that-never-end.md) | an urgent evacuation waited for ever behind a job that stood still |
 | [B47](B47-late-stale-frames.md) | stale frames that woke after a minute were not counted |
 | [B48](B48-precopy-needs-a-controller.md) | a source that restarted in pre-copy needed a controller to finish |
-| [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [B50](B50-disks-swapped.md) | a moved VM wrote to its other disk if two disks' paths were swapped |
 | [B51](B51-abort-forgotten.md) | a confirmed abort was forgotten by the next leader |
 | [B52](B52-after-move-command.md) | a controller's restart dropped after-move commands, or let one overtake its before-move command |

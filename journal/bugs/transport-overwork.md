@@ -73,4 +73,4 @@ With all of the agent's share they would fit in 10 s on 1/250 of a core, which i
 **Test.** `overworked_pair_resumes_late` gives each agent a twentieth of a core, and must pass. With `PARTS=80` it is expected to fail. A fortieth is too near the limit for the suite, so the causes are held by unit tests:
 `ALateThreadKeepsAConnectionThatOpenedPromptly`, `AnOverworkedHostsProbeStandsInForAChannelThatIsGivenUp`, `AnOverworkedHostTakesAProbeAsSoonAsItIsProved` and `ADialWaitsForItsLateThreadButNotForEver`. The second cause has none. `in-flight-2000` has no excuse any more.
 
-**Cost.** One `poll` for each waiting socket before a further SYN. An overworked host may put all of its urgent handshakes on a thin link at once.
+**Cost.** One `poll` for each waiting socket before a further SYN. An overworked host may put all of its urgent handshakes on a thin link at once. In one run of `storm-thin-uplink` on six shared cores, the slowest resume took 2.1 s.

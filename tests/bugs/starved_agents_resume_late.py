@@ -4,7 +4,7 @@ That is how two hosts look when their agents are throttled, or starved by their 
 then waits half a period for its reader. A resume needs up to three periods,
 so it fits in promise 4's 10 s. But an agent counted the time in which it was itself stopped
 against the peer that it was dialling, and so gave up handshakes whose answers lay in its socket.
-With `idle`, no vCPU waits for a page.
+With `idle`, no vCPU waits for a page. With `hang`, the streams hang, which must first be noticed.
 """
 
 import signal
@@ -30,18 +30,31 @@ def starve(hosts):
             time.sleep(max(0, turn - time.monotonic()))
 
 
-def check():
-    bed = Agents(link_mbit=0)
-    vm = bed.boot(64, pattern="idle" if "idle" in sys.argv else "uniform", accesses_per_s=20)
-    move = bed.move(vm, mode=MODE.upper(), bandwidth_mbit=1)
-    move.wait("started" if MODE == "postcopy" else "flowing")
+def cut_and_heal(bed, move):
     cut = bed.fault("cut", move.path)
     paused = move.wait("paused", role="destination")
     in_background(starve, (bed.a, bed.b))
     time.sleep(2 * PERIOD_S)
     healed = time.time()
     cut.end()
-    fresh = lambda line: line["epoch"] > paused["epoch"]
+    return healed, paused["epoch"]
+
+
+def hang(bed, move):
+    epoch = move.wait("flowing")["epoch"]
+    in_background(starve, (bed.a, bed.b))
+    time.sleep(PERIOD_S / 4)
+    bed.fault("hang", move.path)
+    return time.time(), epoch
+
+
+def check():
+    bed = Agents(link_mbit=0)
+    vm = bed.boot(64, pattern="idle" if "idle" in sys.argv else "uniform", accesses_per_s=20)
+    move = bed.move(vm, mode=MODE.upper(), bandwidth_mbit=1)
+    move.wait("started" if MODE == "postcopy" else "flowing")
+    healed, epoch = (hang if "hang" in sys.argv else cut_and_heal)(bed, move)
+    fresh = lambda line: line["epoch"] > epoch
     flowing = within(WATCH_S, lambda: list(filter(fresh, move.lines("flowing", since=healed))))
     if not flowing or flowing[0]["time"] - healed > 10:
         took = f"after {flowing[0]['time'] - healed:.1f} s" if flowing else f"not in {WATCH_S} s"
