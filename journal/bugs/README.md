@@ -9,6 +9,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
+| [libvirt-withheld-proof-ends-with-its-vm](libvirt-withheld-proof-ends-with-its-vm.md) | a VM that shuts down while its proof is withheld can't be enrolled again |
 | [host-without-landlock-draws-every-guest](memory-host-without-landlock-draws-every-guest.md) | a host that can start no model guest is chosen for each new one |
 | [hung-data-disk-refuses-every-guest](memory-hung-data-disk-refuses-every-guest.md) | while the disk above a host's data folder hangs, no model guest can move there |
 | [other-program-takes-a-sparse-guests-room](memory-other-program-takes-a-sparse-guests-room.md) | a partly touched guest's reservation is not safe from other programs |
@@ -24,6 +25,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 
 ## Fixed (620)
+## Fixed (621)
+## Fixed (615)
+## Fixed (622)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -210,6 +214,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [deploy-check-host-fails-a-sound-host](deploy-check-host-fails-a-sound-host.md) | the example `check-host` failed a sound host |
 | [deploy-grafana-shows-the-unknown-as-zero](deploy-grafana-shows-the-unknown-as-zero.md) | Grafana's dashboard showed 0 for what it did not know |
 | [deploy-patch-host-fails-a-host-that-is-stopping](deploy-patch-host-fails-a-host-that-is-stopping.md) | the example `patch-host` failed a host that was rebooting as asked |
+| [deploy-patch-host-fails-a-sound-host](deploy-patch-host-fails-a-sound-host.md) | the example `patch-host` failed a host for which it had only to wait |
 | [deploy-patch-host-succeeds-without-its-mirror](deploy-patch-host-succeeds-without-its-mirror.md) | the example `patch-host` succeeded with nothing upgraded |
 | [deploy-patch-host-upgrades-a-host-that-has-a-vm](deploy-patch-host-upgrades-a-host-that-has-a-vm.md) | the example `patch-host` upgraded a host on which a VM had started |
 | [deploy-repeated-start-runs-outside-ferry](deploy-repeated-start-runs-outside-ferry.md) | a VM that was defined again while its enrolment waited ran outside Ferry |
@@ -351,11 +356,14 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-revoked-host-is-still-heard](keys-revoked-host-is-still-heard.md) | a host's reports were believed for up to a second after its key was revoked |
 | [keys-rotation-voids-a-terms-proof](keys-rotation-voids-a-terms-proof.md) | after a rotation and a restore, a cell's only host that had not rebooted was locked out |
 | [keys-withdrawal-reaches-one-controller](keys-withdrawal-reaches-one-controller.md) | a revoked key or a removed token still worked at a controller with an older file |
+| [libvirt-abort-spoils-a-bitmap](libvirt-abort-spoils-a-bitmap.md) | an abort after the Load spoilt a qcow2 disk's backup bitmaps |
+| [libvirt-arrival-takes-an-unknown-domains-cpu](libvirt-arrival-takes-an-unknown-domains-cpu.md) | an arriving VM was pinned to a CPU that a domain outside Ferry had to itself |
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-autostart-gaps](libvirt-autostart-gaps.md) | `virsh autostart --disable` is confirmed beside Ferry's undefine or define, and is lost |
 | [libvirt-autostart-is-lost](libvirt-autostart-is-lost.md) | a domain loses its autostart in a move, even in one that is aborted |
 | [libvirt-backing-files](libvirt-backing-files.md) | a moved VM ran on another backing file |
 | [libvirt-block-job](libvirt-block-job.md) | a move during `virsh blockpull` damaged the disk |
+| [libvirt-block-nodes-are-polled](libvirt-block-nodes-are-polled.md) | while a VM's disk was gone, its QEMU was asked a dangerous question every second |
 | [libvirt-blockpull-crash](libvirt-blockpull-crash.md) | Ferry's questions could crash a QEMU whose `virsh blockpull` was ending |
 | [libvirt-changed-while-suspended](libvirt-changed-while-suspended.md) | a suspended VM could never move once its XML had changed, for a false reason |
 | [libvirt-checkpoints](libvirt-checkpoints.md) | a move dropped a VM's checkpoints without a word |
@@ -395,6 +403,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-guard-holds-a-host-up](libvirt-guard-holds-a-host-up.md) | the guard of a handover hung libvirtd, kept VMs on their host, or outlasted its move |
 | [libvirt-host-refuses-its-own-cpu](libvirt-host-refuses-its-own-cpu.md) | a host refused a CPU that it was running |
 | [libvirt-hung-data-disk-strands-a-vm](libvirt-hung-data-disk-strands-a-vm.md) | a real VM could not leave a host whose data disk hung |
+| [libvirt-hung-destination-holds-a-move](libvirt-hung-destination-holds-a-move.md) | a destination whose data disk hung neither took a real VM nor refused it |
 | [libvirt-hung-storage-freezes-the-vm](libvirt-hung-storage-freezes-the-vm.md) | a whole VM stood still while the storage of an idle disk hung |
 | [libvirt-keeper-deletes-a-definition](libvirt-keeper-deletes-a-definition.md) | an enrolled VM lost its definition if its `ferry-qemu` died in a handover while libvirtd was down |
 | [libvirt-keeper-of-reverts](libvirt-keeper-of-reverts.md) | the keeper of reverts let a VM start without an enrolment |
@@ -434,6 +443,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-resized-vm-restarts-outside-ferry](libvirt-resized-vm-restarts-outside-ferry.md) | a resized VM with a snapshot runs outside Ferry after a quick destroy and start |
 | [libvirt-resized-while-suspended](libvirt-resized-while-suspended.md) | a suspended VM could never move once its disk was grown, for a false reason |
 | [libvirt-resume-loses-writes](libvirt-resume-loses-writes.md) | `virsh resume` on a move's waiting copy made the moved VM lose disk writes |
+| [libvirt-revert-and-restart-are-confused](libvirt-revert-and-restart-are-confused.md) | a revert was taken for a restart, and ended the VM, and a restart was taken for a revert |
 | [libvirt-revert-ends-a-vm](libvirt-revert-ends-a-vm.md) | `virsh snapshot-revert` ended a VM, or had a running one called lost |
 | [libvirt-revert-to-another-size](libvirt-revert-to-another-size.md) | a revert to a snapshot with another size of memory ended the VM, and failed |
 | [libvirt-rollback-of-an-early-snapshot](libvirt-rollback-of-an-early-snapshot.md) | a rollback in a VM's definition was undone, if its snapshot was taken just after a move |
@@ -462,6 +472,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-suspended-vm-without-disks](libvirt-suspended-vm-without-disks.md) | after an aborted move, a suspended VM never took its disks back |
 | [libvirt-tpm-is-not-flushed](libvirt-tpm-is-not-flushed.md) | a source erased a TPM's state before the destination's copy was on disk |
 | [libvirt-tray-and-balloon](libvirt-tray-and-balloon.md) | after a move libvirt has an open CD tray as closed, and the balloon at the wrong size |
+| [libvirt-unchecked-cpu-is-refused](libvirt-unchecked-cpu-is-refused.md) | a VM was not created with a CPU model that libvirt would have started |
 | [libvirt-unguarded-moments](libvirt-unguarded-moments.md) | libvirt confirms a command at a moment at which nothing guards the domain, and the move loses it |
 | [libvirt-unheard-power-off-is-lost](libvirt-unheard-power-off-is-lost.md) | an enrolled VM that powered off while libvirtd was down was called lost |
 | [libvirt-unheard-reboot-pins-a-vm](libvirt-unheard-reboot-pins-a-vm.md) | an enrolled VM that rebooted while libvirtd restarted could never move |
@@ -472,6 +483,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-waiting-command](libvirt-waiting-command.md) | a command that had waited out a refused handover ended the VM, or left its definition on an old disk |
 | [libvirt-waiting-enrolment-is-lost](libvirt-waiting-enrolment-is-lost.md) | a running VM is announced as lost if the host that it is enrolled on reboots before it arrives |
 | [libvirt-watchdog-at-the-stop](libvirt-watchdog-at-the-stop.md) | a move ran a VM again that its watchdog had paused as it was saved |
+| [libvirt-withheld-proof-is-shown-too-soon](libvirt-withheld-proof-is-shown-too-soon.md) | a host erased the only saved TPM of a VM when that VM's next move began |
 | [arriving-guest-takes-its-memory-twice](memory-arriving-guest-takes-its-memory-twice.md) | a split guest without huge pages took nearly twice its size |
 | [enrolled-vms-room-is-given-away](memory-enrolled-vms-room-is-given-away.md) | a host gave a guest the memory that a running domain had yet to touch |
 | [moved-guest-grows-and-kills-a-resident](memory-moved-guest-grows-and-kills-a-resident.md) | a host took a guest for whose untouched pages it had no room |

@@ -70,11 +70,10 @@ void add_memory_layout(Machine& machine, pugi::xml_node domain) {
 
 // What libvirt will insist on when it starts the domain, or takes it in by a migration.
 Cpu cpu_to_start(pugi::xml_node domain) {
+  if (domain.select_node("cpu[@check='none']")) return {};
   const bool is_enrolled = !domain.attribute("id").empty();
-  const bool takes_less = !domain.select_nodes("cpu[@check='none']").empty();
-  if (is_enrolled && takes_less) return {};
   Cpu cpu = outline_cpu(domain.child("cpu"));
-  if (is_enrolled || takes_less) cpu.clear_with();
+  if (is_enrolled) cpu.clear_with();
   return cpu;
 }
 

@@ -136,6 +136,12 @@ TEST_F(Cpus, AHostTakesAModelIfAllThatItLacksIsDisabled) {
   EXPECT_EQ(can_run(lesser, whole).error(), "the host does not offer the CPU model 'EPYC'");
 }
 
+TEST_F(Cpus, AModelThatIsNotToBeCheckedStartsOnAHostThatHasItInPart) {
+  const std::string xml =
+      "<domain><memory>2048</memory><cpu check='none'><model>EPYC</model></cpu></domain>";
+  EXPECT_TRUE(can_run(lesser, outline_domain(xml).value()));
+}
+
 TEST_F(Cpus, ARunningVmNeedsWhatItGotAndNotWhatItAskedFor) {
   EXPECT_TRUE(can_run(lesser, running_on(greater, domain(kNoRdseed, "pc-q35-7.2"))));
   EXPECT_FALSE(can_run(lesser, running_on(greater, domain(kNoRdseed, "pc-q35-10.0"))));

@@ -3,7 +3,7 @@
 Breaks P82 and agent.md: "While the data folder's disk hangs, moves begin, resume and end as usual".
 
 Scene: the source's data folder is covered by a FUSE mount that never answers, as in tests/integration/test_slow_host.py, and a real VM is moved.
-With `destination` it is the destination's. With `control` no disk hangs.
+With `destination` it is the destination's, which must say so, and refuse the VM before it stops. With `control` no disk hangs.
 
 Cause: ferry-qemu writes and syncs the copy in `definitions/` with no time limit (programs/qemu/domain.cc), before the handover.
 """
@@ -29,6 +29,13 @@ def check():
         options = f"fd={server},rootmode=40000,user_id=0,group_id=0".encode()
         system.syscall("mount", b"hung", os.fsencode(folder), b"fuse", 0, options)
     try:
+        if "destination" in sys.argv:
+            bed.move(vm, mode=MODE.upper())
+            ends = within(45, lambda: bed.a.ask().get("outcomes"))
+            if not ends or "the disk of the data folder" not in ends[0]["reason"]:
+                return f"the destination has not named its disk in 45 s: {ends}"
+            assert [each.stop for each in vm.record(bed.a).runs] == [None]
+            return None
         move = bed.prepare(vm, mode=MODE.upper())
         move.repeat_order()
         ends = within(90, lambda: bed.a.ask().get("outcomes"))

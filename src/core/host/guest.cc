@@ -134,10 +134,13 @@ wire::GuestReport Guest::report() const {
     report.set_lock(std::string(outbound_record().lock.view()));
   }
   std::string proofs = inbound_record().proofs();
-  if (inbound_record().seen_running == migration::DestinationRecord::kWithholdsProof) {
-    report.set_withholds_proof(true);
+  report.set_withholds_proof(inbound_record().seen_running ==
+                             migration::DestinationRecord::kWithholdsProof);
+  // An earlier one may have been withheld. Until this disk has the VM's files, the copy that it
+  // came from shows the others.
+  if (spec_.has_machine() && inbound_record().seen_running != 1) {
     const std::string_view own = inbound_record().secret.view();
-    if (proofs.ends_with(own)) proofs.resize(proofs.size() - own.size());
+    proofs = proofs.ends_with(own) && !report.withholds_proof() ? own : "";
   }
   for (size_t at = 0; at < proofs.size(); at += wire::kProofBytes) {
     report.add_proofs(proofs.substr(at, wire::kProofBytes));

@@ -137,6 +137,24 @@ Seating seat_as_named(const std::string& xml) {
   return seating_of(document.child("domain"));
 }
 
+std::array<wire::Pins, 2> pins_of_unknown(const wire::Census& census, const Nodes& nodes,
+                                          std::span<const wire::Pins> guests) {
+  std::map<uint32_t, int> domains_on;
+  for (const wire::Census::Domain& domain : census.domains()) {
+    for (const uint32_t cpu : domain.pinned_cpus()) ++domains_on[cpu];
+  }
+  for (const wire::Pins& guest : guests) {
+    for (const uint32_t cpu : guest.cpus()) domains_on.erase(cpu);
+  }
+  wire::Pins own;
+  wire::Pins shared;
+  shared.set_are_shared(true);
+  for (const auto& [cpu, domains] : domains_on) {
+    if (nodes.pinnable.contains(cpu)) (domains == 1 ? own : shared).add_cpus(cpu);
+  }
+  return {own, shared};
+}
+
 wire::NodeRoom without_shared_cpus(const Nodes& nodes, std::span<const wire::Pins> guests) {
   NumberSet cpus;
   for (const wire::Pins& pins : guests) {

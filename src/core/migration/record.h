@@ -137,7 +137,7 @@ struct DestinationRecord : Record {
   // Thread-safe.
   std::string proofs() const;
   // In `seen_running`: the move ended before the guest's files were on this host's disk. Its proof
-  // would let the source erase its own, so only the guest's next host may show that.
+  // would let the source erase its own, so only a later host that has them may show that.
   static constexpr uint32_t kWithholdsProof = 2;
 };
 

@@ -13,6 +13,7 @@
 #include "wire/census.h"
 #include "wire/machine.h"
 #include "wire/packet.h"
+#include "wire/regions.h"
 #include "wire/texts.h"
 
 namespace ferry::qemu {
@@ -54,6 +55,7 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
   if (!domains) return fail(domains.error());
 
   wire::Census census;
+  std::vector<wire::Pins> pins;
   std::vector<std::string> outlines;
   for (const libvirt::Handle& domain : *domains) {
     if (census.domains_size() == wire::kMostDomains) {
@@ -73,6 +75,14 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
          !own_ram::is_used_despite_emulator(host, entry.name())) ||
         std::ranges::count(leaving, entry.name()) > 0);
     outlines.push_back(entry.under_ferry() ? "" : outline_of(*text));
+    pins.push_back(wire::read_pins(xml.child("domain")).value_or(wire::Pins()));
+  }
+  for (size_t i = 0, bytes = census.ByteSizeLong(); i < pins.size(); ++i) {
+    wire::Census::Domain& entry = *census.mutable_domains(static_cast<int>(i));
+    if (entry.under_ferry()) continue;
+    bytes += pins[i].ByteSizeLong() + kFieldBytes;
+    if (bytes + kFieldBytes > wire::kMaxPacketBytes) break;
+    *entry.mutable_pinned_cpus() = pins[i].cpus();
   }
   for (size_t i = 0, bytes = census.ByteSizeLong(); i < outlines.size(); ++i) {
     bytes += outlines[i].size() + kFieldBytes;

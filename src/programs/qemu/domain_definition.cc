@@ -13,6 +13,7 @@ namespace ferry::qemu {
 namespace {
 
 constexpr Duration kLongestShortJob = 1s;
+constexpr Duration kTimeToSaveOffer = 15s;
 constexpr const char* kTakesSnapshot = "libvirt is taking a snapshot of it";
 
 bool goes_on(bool (*is_so)(const libvirt::Handle&), const libvirt::Handle& domain) {
@@ -103,7 +104,13 @@ Result<> Domain::prepare_for_early_end(const libvirt::Handle& copy, const std::s
                  .late_definition = file_for(xml, fmt::format("late-{}.xml", unix_time() / 1s))};
   if (!undefined_.empty()) {
     left.definition = file_for(undefined_, "offered.xml");
-    if (Result<> saved = save(undefined_, owes_autostart_, "offered.xml"); !saved) return saved;
+    auto saving = libvirt::in_background([this, xml = undefined_, autostart = owes_autostart_] {
+      return save(xml, autostart, "offered.xml");
+    });
+    if (saving.wait_for(kTimeToSaveOffer) != std::future_status::ready) {
+      return fail("can't save its definition: the disk of the data folder does not answer");
+    }
+    if (Result<> saved = saving.get(); !saved) return saved;
   }
   return left.entrust_to(arrivals_keeper_, turn, host_);
 }

@@ -74,9 +74,10 @@ std::vector<int64_t> sizes(Qmp& qemu) {
 }
 
 // libvirt gives each file that it adds a node of a new name.
-std::string summary(Qmp& qemu) {
+std::string summary(Qmp& qemu, bool of_all_nodes) {
   std::string text;
-  const Json listed = qemu.call("query-blockstats").value_or(nullptr);
+  const Json listed =
+      qemu.call("query-blockstats", {{"query-nodes", of_all_nodes}}).value_or(nullptr);
   for (const Json& drive : items_at(listed, "")) text += names_from(drive) + "\n";
   return text;
 }

@@ -6,6 +6,8 @@
 // What QEMU's monitor says of a VM's drives.
 namespace ferry::qemu::drives {
 
+constexpr const char* kHasBlockJob = "a block job is at work on one of its disks";
+
 bool has_block_job(Qmp& qemu);
 // The node that each drive writes to. A snapshot or a hot-plug changes these.
 std::vector<std::string> top_nodes(Qmp& qemu);
@@ -16,9 +18,10 @@ Result<std::vector<std::string>> writable_nodes(Qmp& qemu);
 Result<> flush(Qmp& qemu, const std::vector<std::string>& nodes);
 // The XML has no sizes, and a destination's SCSI disk keeps the one that it had at QEMU's start.
 std::vector<int64_t> sizes(Qmp& qemu);
-// It differs whenever a drive has other files. Only this and has_block_job() are fit to be asked
-// often: for the others QEMU waits for the storage, and the whole VM stands still meanwhile.
-std::string summary(Qmp& qemu);
+// It differs whenever a drive has other files, or if it is `of_all_nodes`, whenever QEMU has. Only
+// this and has_block_job() are fit to be asked often: for the others QEMU waits for the storage,
+// and the whole VM stands still meanwhile.
+std::string summary(Qmp& qemu, bool of_all_nodes);
 // QEMU gives only the path by which it opened each file, and paths can trade places later. So a
 // node that is in `known` keeps what its path led to then. There must be no block job: QEMU 7.2
 // crashes if it lists its nodes just as a `virsh blockpull` ends.

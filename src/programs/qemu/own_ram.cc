@@ -9,6 +9,7 @@
 #include "programs/qemu/domain_xml.h"
 #include "programs/qemu/pending_reboot.h"
 #include "programs/qemu/rendezvous.h"
+#include "wire/regions.h"
 
 namespace ferry::qemu::own_ram {
 namespace {
@@ -53,21 +54,47 @@ libvirt::Connection end_at_stop_of(const std::string& domain, const HostSettings
   return std::move(*connection);
 }
 
+// Each ends with a zero. Fails if libvirt's files can't be read.
+Result<std::string> arguments_of_qemu(const HostSettings& host, const std::string& domain) {
+  Result<std::string> pid =
+      read_file(status_file_of(host.libvirt, domain).replace_extension(".pid"));
+  if (!pid) return pid;
+  return read_file("/proc/" + std::to_string(std::atoi(pid->c_str())) + "/cmdline").value_or("");
+}
+
+// libvirt notes its job before it runs the emulator. Version 9.0 calls a revert a start too, but
+// that either has QEMU load a state, or has a flag that says to run the domain.
+bool is_plainly_started(const HostSettings& host, const std::string& domain) {
+  const std::string status = read_file(status_file_of(host.libvirt, domain)).value_or("");
+  const std::string words = arguments_of_qemu(host, domain).value_or("");
+  return parse_xml(status).select_node("domstatus/job[@async='start' and @flags='0x0']") &&
+         !words.empty() && words.find("-loadvm") == std::string::npos;
+}
+
+// Its emulator, and the size of each part of its memory as libvirt rounds that.
+std::string shape_of(pugi::xml_node domain) {
+  std::string shape = domain.child("devices").child_value("emulator");
+  for (const auto& part : wire::read_regions(domain).value_or(std::vector<wire::BoundRegion>())) {
+    shape += " " + std::to_string(part.region.pages());
+  }
+  return shape;
+}
+
 }  // namespace
 
 // libvirt makes a snapshot the current one only when its revert has ended, so any may be meant.
-bool is_like_its_snapshot(const HostSettings& host, const std::string& domain) {
+bool may_be_reverted(const HostSettings& host, const std::string& domain) {
+  if (is_plainly_started(host, domain)) return false;
   const Result<libvirt::Handle> found = libvirt::find(host.libvirt, domain);
   const Result<std::string> live = found ? libvirt::live_xml(*found) : fail(found.error());
   if (!live) return false;
   virDomainSnapshot** listed = nullptr;
   const int count = ::virDomainListAllSnapshots(found->get(), &listed, 0);
-  const auto shape = select(parse_xml(*live), "domain/memory | domain/devices/emulator");
+  const std::string shape = shape_of(parse_xml(*live).child("domain"));
   bool is_like = false;
   for (virDomainSnapshot* snapshot : std::span(listed, std::max(count, 0))) {
     const Result<std::string> xml = libvirt::take(::virDomainSnapshotGetXMLDesc(snapshot, 0));
-    is_like |=
-        xml && select(parse_xml(*xml), "*/domain/memory | */domain/devices/emulator") == shape;
+    is_like |= xml && shape_of(parse_xml(*xml).child("domainsnapshot").child("domain")) == shape;
     ::virDomainSnapshotFree(snapshot);
   }
   std::free(static_cast<void*>(listed));
@@ -97,13 +124,10 @@ void withdraw(const std::string& domain) {
 }
 
 bool is_used_despite_emulator(const HostSettings& host, const std::string& domain) {
-  const Result<std::string> pid =
-      read_file(status_file_of(host.libvirt, domain).replace_extension(".pid"));
-  if (!pid) return bool(call_keeper(domain));
-  const std::string words =
-      read_file("/proc/" + std::to_string(std::atoi(pid->c_str())) + "/cmdline").value_or("");
-  return words.substr(0, words.find('\0')).ends_with("/qemu-system-x86_64") &&
-         words.find("chardev=ferry,") == std::string::npos;
+  const Result<std::string> words = arguments_of_qemu(host, domain);
+  if (!words) return bool(call_keeper(domain));
+  return words->substr(0, words->find('\0')).ends_with("/qemu-system-x86_64") &&
+         words->find("chardev=ferry,") == std::string::npos;
 }
 
 bool is_used_by(const HostSettings& host, const std::string& live_xml) {

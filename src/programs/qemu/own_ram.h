@@ -14,8 +14,9 @@ namespace ferry::qemu::own_ram {
 
 constexpr const char* kKeepersCommand = "keep-reverts";
 
-// False for a domain that has merely been started again, with another size or emulator.
-bool is_like_its_snapshot(const HostSettings& host, const std::string& domain);
+// False for a domain that has merely been started again. If libvirt's files can't tell,
+// that is taken to be so unless a snapshot has its memory and its emulator.
+bool may_be_reverted(const HostSettings& host, const std::string& domain);
 Result<> allow(Keeper& keeper, const HostSettings& host, const std::string& domain);
 // For a domain that has been given an image.
 void withdraw(const std::string& domain);

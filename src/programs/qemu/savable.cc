@@ -19,7 +19,7 @@ Result<> check_savable(Qmp& qemu, const std::string& state, uint64_t pages) {
   }
   if (bytes != pages * kPageBytes) return fail(kHasOtherDimms);
   // A job runs on while QEMU has given its disk up, and then skips what it should have copied.
-  if (drives::has_block_job(qemu)) return fail("a block job is at work on one of its disks");
+  if (drives::has_block_job(qemu)) return fail(drives::kHasBlockJob);
   // QEMU would save it as if it were awake, or merely paused.
   return state == "suspended" ? fail("it is asleep: wake it with `virsh dompmwakeup`") : Result<>();
 }

@@ -11,7 +11,7 @@ bool Vm::follow_revert(Ending& ending) {
   const Successor successor =
       find_successor(ending, domain_.finder(), [this] { return dock_.has_caller(); });
   if (successor == Successor::kNone) return false;
-  if (!own_ram::is_like_its_snapshot(domain_.host(), identity_.vm.value)) return false;
+  if (!own_ram::may_be_reverted(domain_.host(), identity_.vm.value)) return false;
   ending.libvirts_reason = VIR_DOMAIN_SHUTOFF_FROM_SNAPSHOT;
   // The agent would go on to put the old VM's missing pages into the new one's memory.
   if (was_awaiting_pages_ || halted_) return false;

@@ -118,6 +118,7 @@ Result<> Vm::hand_over() {
   if (drives::top_nodes(qmp_) != offered_nodes_) return fail(kChangedSinceOffer);
   if (drives::sizes(qmp_) != disk_sizes_) return fail(kResizedSinceOffer);
   if (const Result<> free = check_blockers(); !free) return free;
+  if (const Result<> copied = bitmaps_.make(qmp_); !copied) return copied;
 
   apply(Event::kSaveBegan);
   Result<> held = save_and_hold(*description);

@@ -98,6 +98,7 @@ Result<> admit_report(wire::Report& report) {
     wire::Census::Domain& domain = *report.mutable_census()->mutable_domains(index);
     domain.set_pages(std::min(domain.pages(), kMostPagesOfADomain));
     if (domain.outline().size() > wire::kMaxMachineBytes) domain.clear_outline();
+    domain.clear_pinned_cpus();
   }
   auto& outcomes = *report.mutable_outcomes();
   if (outcomes.size() > kLongestList)

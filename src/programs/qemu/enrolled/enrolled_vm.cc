@@ -53,7 +53,8 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
       life_(monitor, notes_, identity.shape.pages,
             status_file_of(domain.host().libvirt, identity.vm.value)),
       record_(std::move(record), identity.shape.vcpus),
-      clock_(domain.finder(), /*incoming=*/false) {
+      clock_(domain.finder(), /*incoming=*/false),
+      bitmaps_(/*may_exist=*/notes_.stage != Stage::kFree) {
   monitor_.set_on_event([this](const Json& event) { life_.on_event(event); });
   if (notes_.stage == Stage::kFree) keep_domain();
   publish({});
@@ -108,8 +109,9 @@ wire::GuestStatus EnrolledVm::status() const {
 }
 
 Result<> EnrolledVm::note_opened_files() {
-  const std::string summary = drives::summary(monitor_);
-  if (summary == drives_ && !domain_.disk_watch().has_doubts()) return {};
+  const std::string summary = drives::summary(monitor_, domain_.disk_watch().has_doubts());
+  if (summary == drives_) return {};
+  if (drives::has_block_job(monitor_)) return fail(drives::kHasBlockJob);
   Result<OpenedFiles> opened = drives::opened_files(monitor_, opened_);
   if (!opened) return fail(opened.error());
   opened_ = std::move(*opened);
@@ -198,6 +200,7 @@ Result<Fd> EnrolledVm::save(const Description& description) {
   if (!file) return fail(file.error());
   const Result<std::vector<std::string>> disks = drives::writable_nodes(monitor_);
   if (!disks) return fail(disks.error());
+  if (const Result<> copied = bitmaps_.make(monitor_); !copied) return fail(copied.error());
   notes_.covers = disks->size();
   if (const Result<> noted = notes_.write(); !noted) return fail(noted.error());
   if (const Result<> covered = cover_disks(monitor_, *disks); !covered) {
@@ -280,6 +283,7 @@ Result<> EnrolledVm::give_back() {
   }
   if (Result<> uncovered = uncover_disks(monitor_, notes_.covers); !uncovered) return uncovered;
   notes_.covers = 0;
+  bitmaps_.restore(monitor_);
   if (Result<> noted = enter(Stage::kFree); !noted) return noted;
   long_job_.reset();
   keep_domain();

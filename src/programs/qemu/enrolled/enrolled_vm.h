@@ -1,5 +1,6 @@
 #pragma once
 
+#include "programs/qemu/bitmap_copies.h"
 #include "programs/qemu/clock_keeper.h"
 #include "programs/qemu/domain.h"
 #include "programs/qemu/driver.h"
@@ -75,6 +76,7 @@ class EnrolledVm final : public Driver {
   Time check_keeper_at_;
   bool watches_domain_ = false;  // not in a handover that an earlier process began
   OpenedFiles opened_;
+  BitmapCopies bitmaps_;
   std::string drives_;  // their summary when opened_ was made
   std::optional<Offer> offer_;
   Fd saved_state_;            // the last Stop's answer, until the VM runs again
