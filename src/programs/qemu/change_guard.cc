@@ -33,6 +33,21 @@ Fd lock_pin(const std::filesystem::path& path, int how) {
   return pin && ::flock(pin.get(), how) == 0 ? std::move(pin) : Fd();
 }
 
+// A domain with a TPM can be forgotten under the lock only with its state, so it stays locked until
+// its VM is known to have arrived, or not to.
+bool is_on_its_way(int block) {
+  return memory::ControlBlock::read_source_phase(block) == migration::SourcePhase::kCommitted &&
+         Keeper::has_named_block(block);
+}
+
+bool may_have_tpm(const libvirt::Handle& domain) {
+  const Result<std::string> xml = libvirt::defined_xml(domain);
+  return !xml || parse_xml(*xml).select_node("domain/devices/tpm");
+}
+
+// For every process that has that connection.
+void hang_up(const Fd& connection) { ::shutdown(connection.get(), SHUT_RDWR); }
+
 }  // namespace
 
 Result<> ChangeGuard::pin(const libvirt::Handle& domain, const std::string& tpm) {
@@ -61,6 +76,7 @@ Result<> ChangeGuard::pin(const libvirt::Handle& domain, const std::string& tpm)
 // Begins a migration to a peer that never answers. A libvirtd that restarts forgets it, but then
 // holds the lock itself, for as long as QEMU does not answer it.
 Result<> ChangeGuard::lock() {
+  if (peer_) SpareLocks::deposit(domain_, peer_);  // again, in case the agent has restarted
   if (peer_) return has_event(peer_.get(), POLLHUP, 0) ? fail("libvirtd has ended") : Result<>();
   const Fd listener(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const sockaddr_un address = rendezvous_for(fmt::format("lock/{}", ::getpid()));
@@ -88,6 +104,7 @@ Result<> ChangeGuard::lock() {
     }
     if (const Result<> shared = keeper_.share(caller); !shared) return shared;
     peer_ = std::move(caller);
+    SpareLocks::deposit(domain_, peer_);
     return {};
   }
   return fail("libvirt is busy with the domain");
@@ -123,10 +140,7 @@ bool ChangeGuard::is_aside() const { return ::access(host_.aside_of(domain_).c_s
 bool ChangeGuard::finish_departure(const libvirt::Handle& domain, bool has_arrived) const {
   if (!is_aside()) return false;
   // To confirm a migration erases a TPM's state, even with persistent_state='yes'.
-  if (!has_arrived) {
-    const Result<std::string> xml = libvirt::defined_xml(domain);
-    if (!xml || parse_xml(*xml).select_node("domain/devices/tpm")) return false;
-  }
+  if (!has_arrived && may_have_tpm(domain)) return false;
   // libvirt calls a domain inactive before it has cleaned up after it. This waits for that.
   virDomainJobInfo job{};
   ::virDomainGetJobInfo(domain.get(), &job);
@@ -156,7 +170,7 @@ void ChangeGuard::lift() {
   }
   host_.remove_pin(domain_);
   pin_ = Fd();
-  peer_ = Fd();
+  hang_up(std::exchange(peer_, Fd()));
   if (!keeper_.dismiss()) return;
   if (migration_.valid()) std::exchange(migration_, {}).wait_for(kTimeToLock);
 }
@@ -165,9 +179,12 @@ void ChangeGuard::outlast(unsigned id, const std::string& tpm) {
   Keeper::await_end_of_ferry_qemu();
   pin_ = lock_pin(host_.pin_of(domain_), LOCK_SH);
   const std::optional<libvirt::Handle> domain = Keeper::await_end(host_, domain_, id);
+  while (domain && !tpm.empty() && is_on_its_way(Keeper::kControlBlockFd)) {
+    std::this_thread::sleep_for(20ms);
+  }
   const bool has_arrived = memory::ControlBlock::has_completed_its_move(Keeper::kControlBlockFd);
   const bool is_finished = domain && finish_departure(*domain, has_arrived);
-  Keeper::drop_shared();  // the lock's connection
+  hang_up(Keeper::take_shared());  // the lock's connection
   clear_away(domain);
   if (has_arrived && !is_finished && !tpm.empty()) erase_tpm(host_, tpm);
 }
@@ -182,7 +199,7 @@ void ChangeGuard::clear_away(const std::optional<libvirt::Handle>& domain) {
   lift();
 }
 
-void ChangeGuard::clear_abandoned(const HostSettings& host) {
+void ChangeGuard::clear_abandoned(const HostSettings& host, SpareLocks& spares) {
   for (const std::string& name : host.pinned_domains()) {
     const auto is_abandoned = [&] { return bool(lock_pin(host.pin_of(name), LOCK_EX | LOCK_NB)); };
     if (!is_abandoned()) continue;
@@ -190,8 +207,13 @@ void ChangeGuard::clear_abandoned(const HostSettings& host) {
     if (!found) return;
     // Again, since libvirtd may have hung for long.
     if (!is_abandoned()) continue;
+    if (*found && ::virDomainIsActive((*found)->get()) == 1) continue;
+    const Fd block = spares.block_of(name);
+    if (*found && is_on_its_way(block.get()) && may_have_tpm(**found)) continue;
+    const bool has_arrived = memory::ControlBlock::has_completed_its_move(block.get());
     ChangeGuard guard(host, name);
-    if (*found) guard.finish_departure(**found);
+    if (*found) guard.finish_departure(**found, has_arrived);
+    spares.release(name);
     guard.clear_away(*found);
   }
 }

@@ -7,6 +7,7 @@
 #include "programs/qemu/host_settings.h"
 #include "programs/qemu/keeper.h"
 #include "programs/qemu/libvirt.h"
+#include "programs/qemu/spare_locks.h"
 
 namespace ferry::qemu {
 
@@ -49,7 +50,7 @@ class ChangeGuard {
   // The keeper's whole work. `id` is libvirt's for the copy.
   void outlast(unsigned id, const std::string& tpm);
   // Finishes that work for any keeper that was killed after its ferry-qemu could replace it.
-  static void clear_abandoned(const HostSettings& host);
+  static void clear_abandoned(const HostSettings& host, SpareLocks& spares);
 
  private:
   void clear_away(const std::optional<libvirt::Handle>& domain);

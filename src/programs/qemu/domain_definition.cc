@@ -253,7 +253,7 @@ void Domain::act_as_forgotten() {
     if (connection) std::ignore = define(connection->get());  // the next look tries again
   }
   const MutexLock lock(mutex_);
-  obstacles_ = has_ended_ ? "" : "libvirt has dropped it from its list: restart libvirtd";
+  obstacles_ = has_ended_ ? "" : kDropped;
 }
 
 std::filesystem::path Domain::file_for(const std::string& xml, std::string_view suffix) const {

@@ -75,9 +75,9 @@ bool Keeper::dismiss() {
   return true;
 }
 
-bool Keeper::has_named_block() {
+bool Keeper::has_named_block(int fd) {
   struct stat block{};
-  return ::fstat(kControlBlockFd, &block) == 0 && block.st_nlink > 0;
+  return ::fstat(fd, &block) == 0 && block.st_nlink > 0;
 }
 
 void Keeper::await_end_of_ferry_qemu() {
@@ -104,7 +104,5 @@ Fd Keeper::take_shared() {
   std::ignore = wire::receive_packet(STDIN_FILENO, packet, &shared);
   return shared.empty() ? Fd() : std::move(shared.front());
 }
-
-void Keeper::drop_shared() { ::recv(STDIN_FILENO, nullptr, 0, MSG_DONTWAIT); }
 
 }  // namespace ferry::qemu

@@ -17,20 +17,20 @@ class Keeper {
   // The words are a command of ferry-qemu's, without the host's settings.
   Result<> start(std::vector<std::string> words, const HostSettings& host);
   bool is_running();
-  // That stays open until the keeper ends, or calls drop_shared().
+  // That stays open until the keeper ends, or has taken and closed it.
   Result<> share(const Fd& fd) const;
   // Kills it. False if there was none.
   bool dismiss();
 
   // These are for the keeper itself.
   static constexpr int kControlBlockFd = 3;
-  static bool has_named_block();  // its agent removes it as it forgets the copy
+  // Its agent removes it as it forgets the copy.
+  static bool has_named_block(int fd = kControlBlockFd);
   static void await_end_of_ferry_qemu();
   // Of the copy with that id of libvirt's. Gives the domain that then has its name, if any.
   static std::optional<libvirt::Handle> await_end(const HostSettings& host,
                                                   const std::string& domain, unsigned id);
   static Fd take_shared();  // the next, or none once ferry-qemu has ended
-  static void drop_shared();
 
  private:
   pid_t pid_ = 0;

@@ -176,9 +176,13 @@ Result<> EnrolledVm::check_paused() {
 Result<Description> EnrolledVm::guard() {
   if (!offer_) return fail("its process was replaced after the move was offered");
   ram_keeper::start(ram_keeper_, domain_.host(), qemu_.pid());
-  if (const Result<> noted = enter(Stage::kGuarded); !noted) return fail(noted.error());
+  // This comes before the note, since only libvirt can undo what comes after that.
   Result<Description> description = domain_.give_up();
-  if (!description) return description;
+  if (!description) {
+    domain_.keep();
+    return description;
+  }
+  if (const Result<> noted = enter(Stage::kGuarded); !noted) return fail(noted.error());
   if (Result<> noted = note_description(description->text()); !noted) return fail(noted.error());
   if (const Result<> same = domain_.disks().check_paths(); !same) return fail(same.error());
   if (const Result<> told = qemu_.tell_libvirt({"SUSPEND"}); !told) return fail(told.error());
@@ -261,6 +265,7 @@ Result<> EnrolledVm::run() {
   if (has_shut_down()) return fail(kShutDown);
   const Result<> back = give_back();
   publish({});
+  if (!back && domain_.is_absent() && !qemu_.ram().is_gone()) return fail(kDropped);
   return back && life_.has_disk_error() ? fail("a disk has failed: use `virsh resume`") : back;
 }
 
