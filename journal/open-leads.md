@@ -7,12 +7,9 @@
 - `ferry plan` and a dry run once disagreed for about 3 s after a silent host had returned. An inventory does not say that a host is still distrusted.
 - A cell that waits for a silent libvirt should now [pass its turn](bugs/rolls-silent-rack-stops-later-cells.md). That was not run.
 - `ferry-check-config` can't see flags in a unit's drop-in, so it refuses a file that leaves a required key to such a flag.
-- `patch-host` could report a failure if it repeats its reboot step while the host is stopping libvirt.
 - A run that reboots its host, arranges a second reboot and exits would be caught if every run had to print that no reboot is pending. We chose to keep 0.3's rebooting commands working.
 - A bricked host is set aside, and not blamed on its patch, inside a true outage of its rack, or by a new leader if all its neighbours were long silent. The roll halts either way.
 - An enrolled VM with `<numatune placement='auto'>` is bound only from its first move on.
-- `ferry vm create` refuses a CPU model that the host has only in part, even with `check='none'`, which libvirt would start.
-- While an objection to a VM's disks lasts, QEMU's block nodes are listed every second. QEMU 7.2 can crash on that if a `blockpull` begins and ends between two commands. It was not seen.
 - A destination of 0.3 with QEMU 10.0 should refuse a VM with several cores that comes from 0.4 with QEMU 7.2, until its agent is upgraded.
 - If every cell of a job is back under 0.3 when it ends, a part that had ended under 0.4 is announced only as `part_*`. Going back during a posted outage of the store loses its `cleared`.
 - 0.3 may carry a host's `overdue` mark along unread. If a later leader of 0.4 does not hear that host at once, its guests are `presumed_lost` early.
@@ -62,8 +59,9 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder. By the code that costs one pause, since it dials again as a split guest, and then displaces any move that only asks.
 - A destination whose data disk hangs takes no real VM that has a definition.
 - An abort after the Load may leave a qcow2's bitmaps marked as in use.
+- A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder.
 - A leader that reaches the store, but none of its hosts, keeps its cell.
-- `./dev stock` has run [only in part](real-vm-suspicions.md#stock-hosts). The tests of created VMs have not been run over enrolled ones.
+- `./dev stock` has run [only in part](real-vm-suspicions.md#stock-hosts).
 
 ## Settled about figures and events
 *2027-01-09*
@@ -76,7 +74,6 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - Two restores that start together [did lose writes](bugs/store-two-restores-confirm-writes-at-once.md).
 - A member that stalls as it removes a silent learner may remove one that was promoted meanwhile, since etcd's removal takes no condition. In one run of five members, with each `connect` of that member held for 0.7 s by strace, the removal came first, four voters were always left, and no write was lost. By reading, the removed member rejoins, and three voters are left only if a third member is catching up as well.
 - A failed replay in `recover` now quotes etcd's fatal line, and not its first warning. This was read, and not run.
-- By reading, `patch-host` fails a host if another program holds apt's lock during the upgrade. This was not run.
 - `ferry plan` does not hang on extreme inventories. With `deploy/inventories/small.json`, it answered in 7 s for a `host_link_mbit` of 1, and in 2 s for the largest `soak_s`.
 - Not tried: a store that stops at 2 GiB until `clear-alarm`; an idle member that takes no write for 30 s after a snapshot; a learner that is not promoted beside a frozen member; a member that ignores a stop while it reads a large disk.
   Nor was a retracted loss that shows again until its host's old cell has read the hosts file, or what a lying host can claim of a guest that has no key since a restore.

@@ -16,6 +16,12 @@
 | A move undoes a watchdog's pause | [watchdog-at-the-stop](bugs/libvirt-watchdog-at-the-stop.md) |
 | A QEMU that runs as root stalls a host; sanlock loses a version | [missing-guards-fail-open](bugs/libvirt-missing-guards-fail-open.md) |
 | A VM that has ended is called enrolled | [start-vm-starts-a-second-copy](bugs/deploy-start-vm-starts-a-second-copy.md) |
+| An abort after the Load spoils a qcow2's bitmaps | [abort-spoils-a-bitmap](bugs/libvirt-abort-spoils-a-bitmap.md) |
+| A change is confirmed after `ferry-qemu` and its keeper have died | [dead-keeper-lets-a-change-in](bugs/libvirt-dead-keeper-lets-a-change-in.md) |
+| Unknown domains' pins are not counted | [arrival-takes-an-unknown-domains-cpu](bugs/libvirt-arrival-takes-an-unknown-domains-cpu.md) |
+| Block nodes are listed every second | [block-nodes-are-polled](bugs/libvirt-block-nodes-are-polled.md) |
+| A destination whose data disk hangs takes no VM | [hung-destination-holds-a-move](bugs/libvirt-hung-destination-holds-a-move.md) |
+| A CPU model with `check='none'` is refused | [unchecked-cpu-is-refused](bugs/libvirt-unchecked-cpu-is-refused.md) |
 
 ## Real, and open
 [A define on a waiting copy](bugs/libvirt-define-on-a-waiting-copy.md), [autostart at an arrival](bugs/libvirt-autostart-gaps.md) and [a dropped domain](bugs/libvirt-drops-a-domain.md).
@@ -32,13 +38,8 @@
 | --- | --- |
 | A failed probe wipes a source's `no_hybrid` | It does, for 5 s. `Vm::track()` checks the host again, so no write is missed |
 | `<kernel>` and `<initrd>` are not checked to be the same files | True. Each host's own are used from the next reset, as under `virsh migrate`. The contents of `<nvram>` travel with the VM |
-| An abort after the Load spoils a qcow2's bitmaps | A VM whose bitmaps libvirt knows has checkpoints, and can't move |
 | `virsh guest-agent-timeout` is not carried | True. No call of libvirt's reads it, and `virsh migrate` drops it too |
-| `ferry vm create` refuses a CPU model that the host has only in part | True. It says so, before any harm |
-| A destination whose data disk hangs takes no VM | True. The VM stays where it runs |
-| A change is confirmed just after `ferry-qemu` and its keeper have died | True, for up to a second, on a domain that is off |
-| Features in MSRs go unchecked; `placement='auto'` binds late; unknown domains' pins are not counted | Not tried. The first two need real hardware |
-| Listing block nodes crashes QEMU 7.2 at the end of a pull | The pull must begin and end between two commands that follow each other at once. Not tried |
+| Features in MSRs go unchecked; `placement='auto'` binds late | Not tried. The first needs real hardware, and the second `numad` and two nodes |
 | An agent or a VM of 0.3 loses a change or a destroy | That code can't be mended |
 
 ## libvirt's results
@@ -51,6 +52,21 @@
 | three defines in `Domain` | The definition stays owed, and the next look tries again |
 | the undefine in `Leftovers` | The definition can't be started, and the VM's next arrival replaces it |
 | `virConnectGetVersion` | The version is only shown, and is asked again in a minute |
+
+## The same tests over enrolled VMs
+[A patch](experiments/enrol-every-vm.patch) had plain libvirt start each VM of the tests that need no controller, and enrolled it as it ran. It also dropped the wait for a boot, since most have no kernel.
+We left out, by their names, those of leases, waiting copies, write tracking and other releases. Of 166 tests, 130 passed or failed as expected.
+
+| the other 36 | how many |
+| --- | --- |
+| [showed a bug](bugs/libvirt-enrolled-vm-is-misreported-without-libvirt.md) | 3 |
+| need what the guide says that such a VM lacks: hybrid mode, a move while suspended, a retry after a disk error, or anything while libvirtd is down | 13 |
+| had their enrolment refused, or expect a refusal from a creation | 9 |
+| revert it, which leaves such a guest `shut_down` | 3 |
+| read Ferry's image, expect QEMU to end with its process or to leave last words, or compare the emulator's name | 7 |
+| enrols its VM itself | 1 |
+
+Most were sorted by their error alone.
 
 ## Stock hosts
 Debian 13 ran the package of `4d1b1118`, on a busy machine. The steps up to `enrol` passed under AppArmor, with the keepers of the monitor and of the RAM. `enrol` was run in two parts, since its wait for a guess at a reboot was out of date.

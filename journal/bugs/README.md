@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (8)
+## Open (9)
 | | |
 | --- | --- |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
@@ -24,10 +24,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 
-## Fixed (620)
-## Fixed (621)
-## Fixed (615)
-## Fixed (622)
+## Fixed (631)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -373,6 +370,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-cpu-feature-is-lost](libvirt-cpu-feature-is-lost.md) | a VM moved to a host that lacked one of its CPU features |
 | [libvirt-creation-changes-the-definition](libvirt-creation-changes-the-definition.md) | a new VM's definition lacked its optional disks, and parts of its `<metadata>` |
 | [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
+| [libvirt-dead-keeper-lets-a-change-in](libvirt-dead-keeper-lets-a-change-in.md) | a source confirmed `virsh autostart` once its `ferry-qemu` and the keeper had died |
+| [libvirt-dead-source-process-leaves-a-tpm-behind](libvirt-dead-source-process-leaves-a-tpm-behind.md) | a source kept a VM's TPM if its copy ended before the move did |
 | [libvirt-definition-in-a-handover](libvirt-definition-in-a-handover.md) | a `virsh define` that succeeded while a cut held the handover was thrown away |
 | [libvirt-definition-on-the-destination](libvirt-definition-on-the-destination.md) | a `virsh define` on a destination's waiting copy was thrown away |
 | [libvirt-delete-does-not-close-the-disks](libvirt-delete-does-not-close-the-disks.md) | `ferry vm delete` lost writes that `virsh destroy` keeps |
@@ -390,6 +389,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-enrolled-flush-is-ignored](libvirt-enrolled-flush-is-ignored.md) | an enrolled VM moved although a disk's flush had failed |
 | [libvirt-enrolled-hang-is-not-shown](libvirt-enrolled-hang-is-not-shown.md) | an enrolled VM whose QEMU hung was shown as running |
 | [libvirt-enrolled-vm-dies-with-its-old-qemu](libvirt-enrolled-vm-dies-with-its-old-qemu.md) | a split VM that was enrolled as it ran was lost if its old QEMU ended |
+| [libvirt-enrolled-vm-is-misreported-without-libvirt](libvirt-enrolled-vm-is-misreported-without-libvirt.md) | an enrolled VM that ran was shown as stopped while libvirtd was down |
 | [libvirt-enrolled-vm-pages](libvirt-enrolled-vm-pages.md) | a healthy enrolled VM raised a critical concern, and `ferry plan` counted on moving it |
 | [libvirt-enrolment-by-postcopy](libvirt-enrolment-by-postcopy.md) | enrolling a domain with `virsh migrate --postcopy` destroyed the VM |
 | [libvirt-enrolment-counts-memory-twice](libvirt-enrolment-counts-memory-twice.md) | `ferry enrol` found no room for domains on their own host |

@@ -28,7 +28,7 @@
 3. So between two calls the domain is persistent, with the flag off. `qemuDomainSetAutostart` then confirms a `--disable` before it asks for a job, so no lock of ours holds that back.
 4. It writes no file and sends no event. A run with that command and one without look the same to us, and they need opposite flags.
 
-Defining the domain earlier only moves that moment. Under another name it can still be reached by its UUID. And [in an experiment](../experiments/guards_for_a_waiting_copy.py), libvirt confirmed every change that had waited for such a copy with leases when its move was aborted.
+Defining the domain earlier only moves that moment. Under another name, the flag [did outlast a rename](../experiments/defined_and_pinned.py), and the domain can be reached only by its UUID. But only a domain that is off can be renamed, so the copy would be defined from its start. And [in an experiment](../experiments/guards_for_a_waiting_copy.py), libvirt confirmed every change that had waited for such a copy with leases when its move was aborted.
 Outside the API, libvirtd reads a definition and its link in one step when it starts or gets SIGHUP. The agent may send that signal, and in the same experiment it did turn the flag on. But it also started a storage pool that was off and had autostart, which no arrival may do.
 The same holds for a VM that comes back to a libvirtd that has forgotten its definition.
 

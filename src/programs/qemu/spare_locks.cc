@@ -32,7 +32,8 @@ void SpareLocks::deposit(const std::string& domain, const Fd& connection) {
   }
   google::protobuf::StringValue name;
   name.set_value(domain);
-  std::ignore = wire::send_packet(socket.get(), name, std::array{connection.get(), guest::kControlBlockFd});
+  std::ignore =
+      wire::send_packet(socket.get(), name, std::array{connection.get(), guest::kControlBlockFd});
 }
 
 void SpareLocks::serve() {
