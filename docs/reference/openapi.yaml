@@ -641,7 +641,7 @@ components:
         stall_at_most_s: {type: number, description: "`stall_s`, and all the time since in which the guest may have been blocked. After the move's end, that time counts until the destination has given its last figure"}
         stale_frames: {type: integer, description: Frames of an older epoch that its two ends have rejected}
         bandwidth_mbit: {type: integer, description: The cap in force; 0 is none}
-        bytes_total: {type: integer, description: An estimate of the non-zero bytes}
+        bytes_total: {type: integer, description: "An estimate of the non-zero bytes, or without huge_pages of the touched ones"}
         bytes_done: {type: integer, description: Absent while a new leader has no figure from the destination}
         pages_missing: {type: integer, description: Absent if the destination has not told it}
         page_map: {type: array, items: {type: integer}, description: "The image in up to 128 parts, each 0 to 255 held"}

@@ -100,7 +100,7 @@ def test_a_sparse_guest_that_was_handed_over_has_its_memory_even_after_a_crash(
     move.completes()
     assert counter(bed.b, "pauses") == 0
     [image] = folder.glob("*/ferry-image")
-    assert image.stat().st_blocks * 512 == mib * (100 - zeros) // 100 << 20
+    assert image.stat().st_blocks * 512 == (mib * (100 - zeros) // 100 if overcommit else mib) << 20
 
 
 @sandboxed
@@ -144,9 +144,10 @@ def test_room_is_kept_for_a_sparse_guest_to_grow_even_by_a_new_agent(origin):
 
 
 @both_modes
+@pytest.mark.parametrize("overcommit", [True, False])
 @sandboxed
-def test_a_sparse_guest_arrives_with_memory_for_the_zeros_that_it_had_touched(mode):
-    bed, _ = with_small_tmpfs()
+def test_a_sparse_guest_arrives_with_memory_for_the_zeros_that_it_had_touched(mode, overcommit):
+    bed = with_small_tmpfs(overcommit=True)[0] if overcommit else Agents(link_mbit=0)
     vm = bed.boot(16, huge_pages=False, zero_percent=75, pattern="idle")
     [folder] = bed.a.images()
     with open(folder / "ferry-image", "r+b", buffering=0) as image:  # as if it had read half
@@ -154,6 +155,14 @@ def test_a_sparse_guest_arrives_with_memory_for_the_zeros_that_it_had_touched(mo
     touched = allocated_bytes(bed.a)
     bed.move(vm, mode=mode).completes()
     assert 8 << 20 <= allocated_bytes(bed.b) == touched < 16 << 20
+
+
+@both_modes
+@sandboxed
+def test_a_sparse_guest_takes_all_that_it_was_promised_on_a_tmpfs_that_can_fill(mode):
+    bed, _ = with_small_tmpfs()
+    bed.move(bed.boot(16, huge_pages=False, zero_percent=75, pattern="idle"), mode=mode).completes()
+    assert allocated_bytes(bed.b) == 16 << 20
 
 
 @with_linux

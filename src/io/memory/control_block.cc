@@ -131,6 +131,12 @@ bool ControlBlock::is_arriving(int fd) {
   return copy.inbound.phase != kNone && copy.inbound.phase != kCompleted;
 }
 
+bool ControlBlock::is_booting(int fd) {
+  Header copy{};
+  return ::pread(fd, &copy, sizeof copy, 0) == sizeof copy && !copy.attachment.answered &&
+         !is_arriving(fd);
+}
+
 std::string ControlBlock::latest_move(int fd) {
   Header copy{};
   if (::pread(fd, &copy, sizeof copy, 0) != sizeof copy) return "";

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "base/check.h"
@@ -95,6 +96,13 @@ Result<Fd> reopen(int fd, int flags) {
 std::string describe(int fd) {
   std::error_code gives_nothing;
   return std::filesystem::read_symlink(path_of(fd), gives_nothing);
+}
+
+// A tmpfs of no blocks has no limit. One of "100%" falls a little short if memory is added later.
+bool is_on_a_small_tmpfs(int fd) {
+  const auto pages = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES));
+  struct statfs tmpfs{};
+  return ::fstatfs(fd, &tmpfs) != 0 || (tmpfs.f_blocks > 0 && tmpfs.f_blocks < pages - pages / 128);
 }
 
 }  // namespace ferry::memory

@@ -54,5 +54,7 @@ std::string describe(int fd);
 
 // How much memory the file holds, beyond its end too.
 uint64_t count_allocated_pages(int fd);
+// Whether the file's tmpfs can be full while the machine still has memory. True in doubt.
+bool is_on_a_small_tmpfs(int fd);
 
 }  // namespace ferry::memory

@@ -18,6 +18,9 @@ class SparePages {
   Result<> add(uint64_t pages);
   // Gives these pages of the image their memory now, and changes none of their bytes.
   Result<> put_in_place(uint64_t first_page, uint64_t pages);
+  // Every page is being put in place, so zeros that arrive meanwhile must keep their memory too.
+  void forbid_holes() { forbids_holes_ = true; }
+  bool forbids_holes() const { return forbids_holes_; }
   // An earlier agent has left about so many.
   void recall(uint64_t pages);
   // Call it before the guest can fill its own holes, which it could not do with these.
@@ -37,6 +40,7 @@ class SparePages {
   const int fd_;
   const uint64_t image_pages_;
   Ledger::Account& account_;
+  std::atomic<bool> forbids_holes_ = false;
   Mutex mutex_;
   uint64_t count_ FERRY_GUARDED_BY(mutex_) = 0;
 };

@@ -44,6 +44,7 @@ class Inbound final : public Migration, private migration::StateStore {
 
   std::shared_ptr<Inbound> self() { return std::static_pointer_cast<Inbound>(shared_from_this()); }
   void reserve_memory();
+  uint64_t pages_to_reserve(uint64_t data_pages) const;
   void promise_data(uint64_t data_pages);
   void reserve_data(uint64_t data_pages);
   void reserve(uint64_t pages, const std::function<void()>& on_reserved);

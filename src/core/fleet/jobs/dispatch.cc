@@ -464,8 +464,11 @@ class Survey {
   bool gives_way(Index job, const Vm& vm) const {
     const Layout::Host& host = layout.hosts[vm.host().index_in_plan];
     if (host.stage == HostStage::kSettled) return false;
-    // While both stand still, a notice that is running must not be replaced.
+    // While both stand still, a running notice is replaced only for a window that opens sooner.
     if (layout.jobs[host.job].paused) {
+      if (jobs[job]->watch.too_early && jobs[host.job]->watch.too_early) {
+        return jobs[host.job]->request().not_before() < jobs[job]->request().not_before();
+      }
       return layout.jobs[job].paused && vm.intent->notice.job() == jobs[host.job]->id;
     }
     if (layout.jobs[job].paused) return true;
@@ -809,6 +812,7 @@ void dispatch(Model& model, Scope scope) {
     give_notice(model, *survey.jobs[guest.job], *survey.guests[index]);
     Vm::Plan& plan = survey.guests[index]->plan;
     plan.wait = moves.waits[index];
+    plan.chosen_host = survey.jobs[guest.job]->request().destination();
     if (plan.wait == Wait::kHostsTurn &&
         (waves[guest.job].stuck || survey.hosts[guest.host]->status->has_unknown_domains)) {
       plan.wait = why_no_turn(survey.layout, guest);

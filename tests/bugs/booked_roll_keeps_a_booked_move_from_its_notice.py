@@ -1,0 +1,36 @@
+"""A booked move gives no notice until its window opens, if a roll of its guest's host is booked for later. So it misses its window.
+
+Breaks P160 and P62: a job gives notice when it is booked, and its dry run said that it fits.
+
+Scene: a guest is owed 20 s of notice. A roll is booked for tomorrow. A move is then booked for a window that opens in 25 s and lasts 15 s.
+With `control` no roll is booked.
+"""
+
+import time
+
+from fleet import main, until
+from promise_scenes import CONTROL, events
+from roll_scenes import RolledFleet
+
+
+def check():
+    fleet = RolledFleet(racks=1, rules={"policies": [{"name": "gold", "notice_s": 20}]})
+    fleet.start()
+    fleet.boot("guest", "r0h0", 4)
+    notices = lambda: [one for one in events(fleet) if one["kind"] == "notice"]
+    if not CONTROL:
+        fleet.roll(not_before=time.time() + 86400)
+        until(notices, "the roll's notice", 30)
+    now = time.time()
+    request = {"vm": "guest", "not_before": now + 25, "not_after": now + 40}
+    assert fleet.post("jobs", kind="migrate", dry_run=True, **request)["fits"]
+    move = fleet.job("migrate", **request)
+    if fleet.outcome(move, 60)["state"] != "completed":
+        given = [one["time"] - now for one in notices() if move.endswith(one["job"])]
+        assert not given or given[0] > 20, "the move was only slow"
+        when = f"{given[0]:.0f} s after it was booked" if given else "never"
+        return f"the move gave notice {when}, and is {fleet.story(move)}"
+
+
+if __name__ == "__main__":
+    main(check)
