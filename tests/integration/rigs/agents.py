@@ -257,7 +257,8 @@ class Agents(Testbed):
         for host in self.hosts.values():
             host.watch()
             assert not host.died, f"the agent of {host.name} died"
-            assert "Sanitizer" not in host.log_path.read_text()
+            _, found, report = host.log_path.read_text().partition("Sanitizer")
+            assert not found, found + report[:20_000]
         records = guest_record.read_all(GUEST_RECORD_DIR)
         assert not [(record.vm, record.host) for record in records if record.bad_pages]
         lives = collections.defaultdict(list)
