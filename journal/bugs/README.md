@@ -3,16 +3,13 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (9)
+## Open (6)
 | | |
 | --- | --- |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
 | [libvirt-withheld-proof-ends-with-its-vm](libvirt-withheld-proof-ends-with-its-vm.md) | a VM that shuts down while its proof is withheld can't be enrolled again |
-| [host-without-landlock-draws-every-guest](memory-host-without-landlock-draws-every-guest.md) | a host that can start no model guest is chosen for each new one |
-| [hung-data-disk-refuses-every-guest](memory-hung-data-disk-refuses-every-guest.md) | while the disk above a host's data folder hangs, no model guest can move there |
-| [other-program-takes-a-sparse-guests-room](memory-other-program-takes-a-sparse-guests-room.md) | a partly touched guest's reservation is not safe from other programs |
 | [rolls-flapping-rack-loses-its-witness](rolls-flapping-rack-loses-its-witness.md) | a roll patches all of a flapping rack, and then halts for its flaps |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 
@@ -24,7 +21,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 
-## Fixed (631)
+## Fixed (640)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -119,6 +116,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [hung-data-disk-refuses-every-guest](agent-hung-data-disk-refuses-every-guest.md) | a host whose data disk hung could start no program |
 | [hung-disk-silences-a-host](agent-hung-disk-silences-a-host.md) | a host fell silent when it had to start a program from a disk that hung |
 | [no-landlock-fails-open](agent-no-landlock-fails-open.md) | on a kernel without Landlock, model guests ran unconfined |
+| [report-races-with-a-flush](agent-report-races-with-a-flush.md) | a host's report read a mark that another thread was writing |
 | [alarm-outlives-its-member](alarm-outlives-its-member.md) | once a member of a full store had restarted, nothing could lift the alarm |
 | [api-body-is-ignored](api-body-is-ignored.md) | a DELETE whose body asked for a dry run destroyed the guest |
 | [api-create-denies-a-start](api-create-denies-a-start.md) | `ferry vm create` said that a guest did not start, though it had |
@@ -265,6 +263,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-abort-between-two-tries-stops-nothing](jobs-abort-between-two-tries-stops-nothing.md) | an abort succeeded, and its job then moved the guest |
 | [jobs-any-job-clears-a-failure](jobs-any-job-clears-a-failure.md) | any later job cleared the alert of a failed roll |
 | [jobs-arrival-is-not-counted](jobs-arrival-is-not-counted.md) | a guest that had just arrived took no room, and kept no twin away |
+| [booked-roll-keeps-a-moves-notice](jobs-booked-roll-keeps-a-moves-notice.md) | of two booked jobs, the earlier gave notice too late, and missed its window |
 | [jobs-busy-hosts-are-aborted](jobs-busy-hosts-are-aborted.md) | the moves to a busy host were aborted, and begun again, without end |
 | [jobs-canary-in-each-cell](jobs-canary-in-each-cell.md) | a roll patched a host in every cell while its first canary soaked |
 | [jobs-canary-proven-late](jobs-canary-proven-late.md) | a canary that soaked empty was proven by a guest of its last seconds |
@@ -276,6 +275,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-crash-is-taken-for-a-reboot](jobs-crash-is-taken-for-a-reboot.md) | a host was opened before the reboot that its patch had arranged |
 | [jobs-dead-canary](jobs-dead-canary.md) | a roll went on after its patch had killed the canary |
 | [jobs-deleted-guest-is-back](jobs-deleted-guest-is-back.md) | a job says only "1 guest lost" after a guest that was deleted as lost has come back |
+| [election-excuses-a-dead-canary](jobs-election-excuses-a-dead-canary.md) | a new leader took a dead canary to be off on purpose |
 | [jobs-election-forgets-a-freeze](jobs-election-forgets-a-freeze.md) | a patched host's freeze counted for nothing if the leader changed before it ended |
 | [jobs-election-loses-a-plan](jobs-election-loses-a-plan.md) | an election between the moves that make room left a job stuck, although its dry run fitted |
 | [jobs-evacuated-host-fails](jobs-evacuated-host-fails.md) | an evacuated host failed a roll by being rebooted |
@@ -291,6 +291,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-held-roll-keeps-a-budget-from-a-rescue](jobs-held-roll-keeps-a-budget-from-a-rescue.md) | an urgent evacuation waited for a held roll |
 | [jobs-hold-from-another-cell](jobs-hold-from-another-cell.md) | a roll flashed a patch that had halted a roll in another cell |
 | [jobs-host-patched-keeps-its-level](jobs-host-patched-keeps-its-level.md) | a host that was marked as patched kept its old level |
+| [job-awaits-room-that-cannot-help](jobs-job-awaits-room-that-cannot-help.md) | a job waited for a roll whose hosts could never take its guests |
+| [job-gives-up-for-anothers-destination](jobs-job-gives-up-for-anothers-destination.md) | an evacuation failed for lack of room beside an empty host |
+| [job-gives-up-in-a-paused-rolls-patch](jobs-job-gives-up-in-a-paused-rolls-patch.md) | the unmovable command ran for a guest whose room was about to return |
 | [jobs-last-look-lets-other-cells-end](jobs-last-look-lets-other-cells-end.md) | a job's other cells ended while one waited for word of a guest |
 | [jobs-late-part](jobs-late-part.md) | a job that was cancelled or paused in one cell then started in another |
 | [jobs-leader-without-the-command](jobs-leader-without-the-command.md) | a leader that lacked the patch command opened a host in mid-patch |
@@ -487,10 +490,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [arriving-guest-takes-its-memory-twice](memory-arriving-guest-takes-its-memory-twice.md) | a split guest without huge pages took nearly twice its size |
 | [enrolled-vms-room-is-given-away](memory-enrolled-vms-room-is-given-away.md) | a host gave a guest the memory that a running domain had yet to touch |
 | [moved-guest-grows-and-kills-a-resident](memory-moved-guest-grows-and-kills-a-resident.md) | a host took a guest for whose untouched pages it had no room |
+| [other-program-takes-a-sparse-guests-room](memory-other-program-takes-a-sparse-guests-room.md) | a partly touched guest's reservation was not safe from other programs |
+| [overcommitted-boot-is-forgotten](memory-overcommitted-boot-is-forgotten.md) | with `overcommit`, a restarted agent gave a booting model guest's room away |
 | [restart-forgets-a-booting-guests-memory](memory-restart-forgets-a-booting-guests-memory.md) | a restarted agent gave away the memory of a guest that was still booting |
 | [scan-skips-a-freed-page-table](memory-scan-skips-a-freed-page-table.md) | on some kernels a hybrid move could miss pages that a balloon had discarded |
 | [second-move-of-a-grown-guest-crawls](memory-second-move-of-a-grown-guest-crawls.md) | a guest that had grown during one move stood nearly still in its next |
 | [sparse-guest-dies-beside-its-own-reservation](memory-sparse-guest-dies-beside-its-own-reservation.md) | a guest died as it arrived, though all its memory was reserved |
+| [touched-zeros-show-too-little-progress](memory-touched-zeros-show-too-little-progress.md) | a move's size counted zeros, and its progress did not |
 | [unreadable-limits-admit-a-guest](memory-unreadable-limits-admit-a-guest.md) | an agent that could not read its free memory took any guest |
 | [zeros-touched-in-a-precopy-get-no-memory](memory-zeros-touched-in-a-precopy-get-no-memory.md) | a guest died on pages that had been reserved for it |
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |

@@ -121,8 +121,8 @@ struct DestinationRecord : Record {
   // Every page is held since the commit, and the guest's state is in the control block. An agent of
   // 0.3 reads this as a part of the field above, which is set whenever this is.
   uint32_t arrived_whole : 1;
-  std::atomic<uint32_t> seen_running;    // the source may not free its image before this
-  uint32_t bandwidth_mbit;  // the operator's cap, which starts as the spec's
+  std::atomic<uint32_t> seen_running;  // the source may not free its image before this
+  uint32_t bandwidth_mbit;             // the operator's cap, which starts as the spec's
   // Set when a controller says that the source is dead, after the guest was started or refused. The
   // controller may be wrong, so everything is kept in case the source returns.
   std::atomic<uint32_t> orphaned;

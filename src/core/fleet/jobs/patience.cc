@@ -59,8 +59,11 @@ bool awaits_another_roll(const Model& model, const Job& job) {
 // No room helps these, so they need wait for no host.
 bool has_only_fixed_guests(const Model& model, const Job& job) {
   const std::vector<const Vm*> waiting = waiting_guests(model, job);
-  return model.cell->resynced && !waiting.empty() && std::ranges::all_of(job.status->hosts, [](const Host* host) { return host->status->reachable; }) &&
-         std::ranges::all_of(waiting, [](const Vm* vm) { return vm->treatment->policy.never_move(); });
+  return model.cell->resynced && !waiting.empty() &&
+         std::ranges::all_of(job.status->hosts,
+                             [](const Host* host) { return host->status->reachable; }) &&
+         std::ranges::all_of(waiting,
+                             [](const Vm* vm) { return vm->treatment->policy.never_move(); });
 }
 
 bool awaits_a_move(const Model& model, const Job::Stuck& stuck) {

@@ -61,7 +61,8 @@ void run_command(Model& model, const Job& job, const Vm& vm, std::optional<Time>
 bool follow_unmovable_policies(Model& model, const Job& job) {
   bool goes_on = false;
   Unplaced unplaced;
-  for (const Vm* vm : waiting_guests(model, job)) unplaced.emplace_back(vm, wait_for(model, job, *vm));
+  for (const Vm* vm : waiting_guests(model, job))
+    unplaced.emplace_back(vm, wait_for(model, job, *vm));
   for (const Vm* vm : find_unmovable(model, job, unplaced)) {
     const Policy::IfUnmovable policy = policy_for(model, job, *vm);
     if (policy == Policy::fail) continue;

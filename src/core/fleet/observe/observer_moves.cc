@@ -333,7 +333,8 @@ void Observer::note_figures(const Migration& migration, const wire::MigrationRep
     progress.sampled_bytes = bytes;
   }
   figures.set_bytes_done(bytes);
-  if (!migration.spec.vm().huge_pages()) progress.touched_zeros = to_bytes(report.zero_pages_arrived());
+  if (!migration.spec.vm().huge_pages())
+    progress.touched_zeros = to_bytes(report.zero_pages_arrived());
   figures.set_pages_missing(report.pages_missing());
   figures.set_blocked_vcpus(report.blocked_vcpus());
   figures.clear_page_map();

@@ -121,7 +121,7 @@ TEST_F(TheEnd, AGuestThatOwesAFlushOutlastsItsSourceAndGivesNoProof) {
   pair.destination->on_verdict(verdict(Verdict::SOURCE_DEAD));
   pair.run();
   EXPECT_EQ(pair.destination_outcome.value().result(), wire::Outcome::COMPLETED);
-  EXPECT_EQ(pair.destination_record.seen_running, DestinationRecord::kWithholdsProof);
+  EXPECT_EQ(pair.destination_record.seen_running.load(), DestinationRecord::kWithholdsProof);
 }
 
 TEST_F(TheEnd, AWelcomeThatWasOnItsWayDoesNotReopenAnOrphan) {
