@@ -13,15 +13,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-flapping-rack-loses-its-witness](rolls-flapping-rack-loses-its-witness.md) | a roll patches all of a flapping rack, and then halts for its flaps |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 
-## Partly fixed (4)
+## Partly fixed (5)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
+| [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (640)
+## Fixed (639)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -652,7 +653,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [restart-forgets-a-moves-route](transport-restart-forgets-a-moves-route.md) | a restarted destination dialled only what its first order had named |
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
 | [slow-forwarders-are-never-replaced](transport-slow-forwarders-are-never-replaced.md) | a split guest took turns among three slow forwarders |
-| [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 | [two-false-reasons](two-false-reasons.md) | a loss and a slow start were each put down to the wrong thing |
 | [upgrade-going-back-breaks-a-host](upgrade-going-back-breaks-a-host.md) | going back to 0.3 could leave a host without its agent, or an enrolled VM unable to move |
 | [upgrade-going-back-keeps-a-pool-short](upgrade-going-back-keeps-a-pool-short.md) | after going back to 0.3, a host never got its huge pages back |

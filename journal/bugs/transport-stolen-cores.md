@@ -1,6 +1,6 @@
 # transport-stolen-cores: moves are several times slower on a machine that keeps losing its cores
 
-**Fixed.** The pacer no longer adds to the slowdown. What is left is a limit. The last section is today's, and the rest is as 0.4 left it.
+**Partly fixed.** The pacer no longer adds to the slowdown. What is left may be a limit. The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** The suite, on a VM whose host was busy.
 
@@ -46,4 +46,4 @@ With that rule, six more runs of each overlapped, on a busy machine: a mean wait
 **The limit.** A host sends nothing while it has no core, and a link's idle time can't be made up. So the floor is plain TCP's rate on the same cores, which the figures above put at 2.1 Gbit/s of 3.7 with half of each core gone.
 One move keeps 0.78 to 0.89 of that, and a crowd 0.85 to 1.05. The rest is the price of a short queue for other guests' faults, and no promise depends on it. These were not measured again.
 
-No scenario is excused for this any more, and their time limits are as they were. The suite prints the share of the CPU that was stolen from each.
+The three scenarios' excuse was removed, and then put back unchanged, since nothing had been done about its cause. The suite prints the share of the CPU that was stolen from each.

@@ -8,6 +8,7 @@ import math
 import os
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import Future
@@ -19,6 +20,7 @@ from tests.lab import system
 from tests.lab.__main__ import DEMO, DEMOS
 from tests.lab.linux import image
 from tests.lab.plan import Plan, placement
+from tests.integration.rigs import known_issues
 
 CORES = len(os.sched_getaffinity(0))
 ROOMY = CORES >= 16
@@ -44,13 +46,6 @@ ONE_MODE = {
 ALSO_WHOLE = {"main-job"}
 
 
-def processor_ticks():
-    """How long this machine's host has kept its cores waiting, and how long they have had work."""
-    line = Path("/proc/stat").read_text().split()
-    user, nice, kernel, _, _, interrupts, soft_interrupts, stolen = map(int, line[1:9])
-    return stolen, user + nice + kernel + interrupts + soft_interrupts + stolen
-
-
 def runs():
     """(path, mode), where a mode of None is the scenario's own."""
     for path in [*DEMOS.values(), *sorted(system.REPOSITORY.glob("scenarios/*.json"))]:
@@ -71,6 +66,9 @@ class Entry:
         self.options = ["--mode", mode] if mode else []
         if mode == "whole":
             self.options = ["--mode", "hybrid", "--whole-handover"]
+        self._folder = tempfile.TemporaryDirectory()
+        self.report = Path(self._folder.name, "report.json")
+        self.options += ["--report", self.report]
         self.plan = Plan.load(path)
         self.outcome = Future()  # the finished process, or the reason that it was not started
         self.stolen_share = self.began_s = self.took_s = 0
@@ -140,11 +138,11 @@ class Scheduler:
 
     def _run(self, entry):
         command = [sys.executable, "-m", "tests.lab", "run", entry.path, *entry.options]
-        stolen_before, wanted_before = processor_ticks()
+        stolen_before, wanted_before = known_issues.processor_ticks()
         entry.began_s = time.monotonic() - self._began
         done = subprocess.run(command, cwd=system.REPOSITORY, capture_output=True, text=True)
         entry.took_s = time.monotonic() - self._began - entry.began_s
-        stolen, wanted = processor_ticks()
+        stolen, wanted = known_issues.processor_ticks()
         entry.stolen_share = (stolen - stolen_before) / max(wanted - wanted_before, 1)
         entry.outcome.set_result(done)
         with self._changed:
@@ -171,4 +169,7 @@ def test_scenario(scheduler, run, capsys):
             f"with {entry.stolen_share:.0%} of the CPU stolen",
             end=" ",
         )
+    known_issues.expect_failure_if_only_slow_on_stolen_cores(
+        entry.report, outcome.stderr, entry.stolen_share
+    )
     assert outcome.returncode == 0, outcome.stderr + outcome.stdout
