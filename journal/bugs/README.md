@@ -22,7 +22,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (639)
+## Fixed (641)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -260,6 +260,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [hosts-safe-in-mid-patch](hosts-safe-in-mid-patch.md) | a host was called safe to reboot while its patch command ran |
 | [hosts-safe-without-its-mark](hosts-safe-without-its-mark.md) | a host was called safe to reboot, and booted open |
 | [hosts-unknown-domain-is-safe](hosts-unknown-domain-is-safe.md) | a host that ran a domain unknown to Ferry was safe to reboot, and was patched first |
+| [hung-temporary-folder-holds-a-move](hung-temporary-folder-holds-a-move.md) | a move waited without limit for its before-move command's files |
 | [image-that-never-ran-is-kept](image-that-never-ran-is-kept.md) | a host kept a useless copy of a guest that had died on its source, and could not be evacuated |
 | [jobs-abort-between-two-tries-stops-nothing](jobs-abort-between-two-tries-stops-nothing.md) | an abort succeeded, and its job then moved the guest |
 | [jobs-any-job-clears-a-failure](jobs-any-job-clears-a-failure.md) | any later job cleared the alert of a failed roll |
@@ -656,6 +657,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [two-false-reasons](two-false-reasons.md) | a loss and a slow start were each put down to the wrong thing |
 | [upgrade-going-back-breaks-a-host](upgrade-going-back-breaks-a-host.md) | going back to 0.3 could leave a host without its agent, or an enrolled VM unable to move |
 | [upgrade-going-back-keeps-a-pool-short](upgrade-going-back-keeps-a-pool-short.md) | after going back to 0.3, a host never got its huge pages back |
+| [upgrade-in-an-arrival-pins-the-vm](upgrade-in-an-arrival-pins-the-vm.md) | a VM that began to arrive during an upgrade could not be moved again |
 | [upgrade-leader-of-0-3](upgrade-leader-of-0-3.md) | a leader of 0.3 could not move an enrolled VM, and a job's failure went unannounced |
 | [upgrade-vm-restarts-on-an-older-agent](upgrade-vm-restarts-on-an-older-agent.md) | a VM that was started again on an agent of 0.4.0 was shown in conflict |
 | [vms-bare-qemus-size-is-misread](vms-bare-qemus-size-is-misread.md) | the size of a bare QEMU with a DIMM, or with no `-m`, is misread |
