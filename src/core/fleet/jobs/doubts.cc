@@ -82,6 +82,7 @@ std::vector<api::PatchTrouble> troubles_with_patches(const Model& model) {
                               is_lost ? "was lost" : "is stopped or unresponsive", host.name()));
     trouble.set_guest(vm->spec->vm());
     trouble.set_is_loss(is_lost);
+    if (is_lost) trouble.set_level(*vm->lost_at_level);
   }
   std::set<std::string_view> named{""};
   for (const auto& [name, host] : model.hosts()) {
@@ -124,11 +125,6 @@ std::set<std::string> uncleared_levels(const Model& model) {
     }
   }
   return levels;
-}
-
-const Host& host_that_lost(const Vm& vm) {
-  const bool went_with_its_source = !vm.migrations->empty() && vm.status->other_images.empty();
-  return went_with_its_source ? *(*vm.migrations->begin())->source : vm.host();
 }
 
 }  // namespace ferry::fleet

@@ -8,8 +8,6 @@ namespace ferry::fleet {
 
 // Halts the roll, and keeps its patch in doubt until it is resumed.
 void halt_for_harm(Model& model, const Job& roll, const std::string& why);
-// The host that a lost guest died with.
-const Host& host_that_lost(const Vm& vm);
 
 // What another roll of its level has against the patch in this cell; empty if none has anything.
 std::string doubt_of_other_rolls(const Model& model, const Job& roll);

@@ -47,6 +47,7 @@ void hold(Model& model, const Job& job, const std::string& doubt) {
     if (others.empty() && !part.held().empty()) others = "in cell " + cell + ", " + part.held();
   }
   if (others.empty()) others = doubt_of_other_rolls(model, job);
+  if (!needs_news(model, job)) job.watch.other_rolls_doubt.clear();  // the other cells are gone
   if (others.empty()) others = job.watch.other_rolls_doubt;
   const std::string& last_heard = job.record->view().held_by_others();
   if (others.empty() && !job.watch.news_at && needs_news(model, job)) others = last_heard;

@@ -211,4 +211,9 @@ bool is_untouched(const Job& roll, const Host& host) {
   return host.status->job != &roll || (!host.may_have_patch() && !failed_a_patch);
 }
 
+const Host& host_that_lost(const Vm& vm) {
+  const bool went_with_its_source = !vm.migrations->empty() && vm.status->other_images.empty();
+  return went_with_its_source ? *(*vm.migrations->begin())->source : vm.host();
+}
+
 }  // namespace ferry::fleet

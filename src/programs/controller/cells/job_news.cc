@@ -12,6 +12,20 @@ namespace {
 constexpr Duration kInterval = 500ms;
 constexpr Duration kAnswerLasts = 3s;
 
+std::vector<api::PatchTrouble> troubles_in(const Answer& answer) {
+  std::vector<api::PatchTrouble> troubles;
+  for (const api::PatchTrouble& trouble : answer.troubles()) {
+    // Such a roll judges its level more closely, and says so by being held.
+    const auto has_level = [&](const api::Job& roll) {
+      return !has_ended(roll) && roll.request().patch_level() == trouble.level();
+    };
+    if (trouble.is_loss() || std::ranges::none_of(answer.jobs(), has_level)) {
+      troubles.push_back(trouble);
+    }
+  }
+  return troubles;
+}
+
 }  // namespace
 
 JobNews::JobNews(const Election& election, Leaders& leaders, net::EventLoop& loop)
@@ -21,6 +35,8 @@ JobNews::JobNews(const Election& election, Leaders& leaders, net::EventLoop& loo
 
 void JobNews::look_for_jobs() {
   const auto leadership = election_.leadership();
+  std::erase_if(answers_,
+                [&](const auto& last) { return !leadership->cells.contains(CellId(last.first)); });
   if (leadership->cells.size() < 2) return;
   std::vector<std::string> own_cells;
   for (const auto& [cell, leader] : leadership->cells) {
@@ -35,15 +51,14 @@ void JobNews::look_for_jobs() {
     leaders_.ask(id.value, question, [=, this, cell = id.value](const Answer& answer) {
       if (is_unavailable(answer)) return;
       const bool is_own = std::ranges::count(own_cells, cell) > 0;
-      answered_as_of_[cell] = asked_at;
-      const std::map<std::string, Time> known = std::exchange(jobs_seen_at_[cell], {});
-      held_rolls_[cell].clear();
-      take_troubles(cell, answer);
+      LastAnswer& last = answers_[cell];
+      const std::map<std::string, Time> known = std::move(last.jobs_seen_at);
+      last = {.as_of = asked_at, .troubles = troubles_in(answer)};
       for (const api::Job& part : answer.jobs()) {
-        if (!has_ended(part) && !part.held().empty()) held_rolls_[cell].push_back(part);
+        if (!has_ended(part) && !part.held().empty()) last.held_rolls.push_back(part);
         const bool needs_news = part.cells_size() > 1 || !part.request().patch_level().empty();
         const Time seen_at = known.contains(part.id()) ? known.at(part.id()) : asked_at;
-        jobs_seen_at_[cell][part.id()] = seen_at;
+        last.jobs_seen_at[part.id()] = seen_at;
         if (is_own && needs_news && knows_other_rolls(part, seen_at) &&
             seen->insert(part.id()).second) {
           pass_on(part, own_cells);
@@ -53,44 +68,25 @@ void JobNews::look_for_jobs() {
   }
 }
 
-void JobNews::take_troubles(const std::string& cell, const Answer& answer) {
-  // A loss says nothing of a level that its host got later.
-  std::map<std::string, std::string> levels;
-  for (const api::PatchTrouble& old : std::exchange(troubles_[cell], {})) {
-    if (old.is_loss()) levels[old.guest()] = old.level();
-  }
-  for (api::PatchTrouble trouble : answer.troubles()) {
-    if (trouble.is_loss() && levels.contains(trouble.guest()))
-      trouble.set_level(levels[trouble.guest()]);
-    // Such a roll judges its level more closely, and says so by being held.
-    const auto has_level = [&](const api::Job& roll) {
-      return !has_ended(roll) && roll.request().patch_level() == trouble.level();
-    };
-    if (trouble.is_loss() || std::ranges::none_of(answer.jobs(), has_level)) {
-      troubles_[cell].push_back(std::move(trouble));
-    }
-  }
-}
-
 // A cell may have a roll that is held, unless it has answered lately, and since this one began.
 bool JobNews::knows_other_rolls(const api::Job& job, Time seen_at) const {
   if (has_ended(job) || job.request().patch_level().empty()) return true;
   const auto leadership = election_.leadership();
   return std::ranges::all_of(leadership->cells, [&](const auto& entry) {
     const std::string& cell = entry.first.value;
-    const auto last = answered_as_of_.find(cell);
-    return (last != answered_as_of_.end() &&
-            last->second >= std::max(seen_at, now() - kAnswerLasts)) ||
+    const auto last = answers_.find(cell);
+    return (last != answers_.end() &&
+            last->second.as_of >= std::max(seen_at, now() - kAnswerLasts)) ||
            std::ranges::count(job.cells(), cell) > 0;
   });
 }
 
 std::string JobNews::other_rolls_doubt(const api::Job& job) const {
   const std::string& level = job.request().patch_level();
-  for (const auto& [cell, rolls] : held_rolls_) {
+  for (const auto& [cell, last] : answers_) {
     // A roll of one cell sees that cell's other rolls itself, and sooner.
     if (level.empty() || (job.cells_size() == 1 && job.cells(0) == cell)) continue;
-    for (const api::Job& roll : rolls) {
+    for (const api::Job& roll : last.held_rolls) {
       if (roll.id() != job.id() && roll.request().patch_level() == level)
         return fleet::as_doubt_of(roll);
     }
@@ -113,10 +109,10 @@ void JobNews::pass_on(const api::Job& job, const std::vector<std::string>& own_c
     api::Command::JobNews& command = *news.mutable_command()->mutable_job_news();
     command.set_job(id);
     command.set_other_rolls_doubt(doubt);
-    for (const auto& [cell, troubles] : troubles_) {
+    for (const auto& [cell, last] : answers_) {
       if (job.request().patch_level().empty() || std::ranges::count(job.cells(), cell) > 0)
         continue;
-      for (const api::PatchTrouble& trouble : troubles) {
+      for (const api::PatchTrouble& trouble : last.troubles) {
         if (trouble.level() == job.request().patch_level()) *command.add_troubles() = trouble;
       }
     }

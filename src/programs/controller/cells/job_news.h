@@ -17,18 +17,21 @@ class JobNews {
   JobNews(const Election& election, Leaders& leaders, net::EventLoop& loop);
 
  private:
+  struct LastAnswer {
+    Time as_of;
+    std::vector<api::PatchTrouble> troubles;
+    std::vector<api::Job> held_rolls;
+    std::map<std::string, Time> jobs_seen_at;  // at first, by id
+  };
+
   void look_for_jobs();
   void pass_on(const api::Job& job, const std::vector<std::string>& own_cells);
-  void take_troubles(const std::string& cell, const Answer& answer);
   bool knows_other_rolls(const api::Job& job, Time seen_at) const;
   std::string other_rolls_doubt(const api::Job& job) const;
 
   const Election& election_;
   Leaders& leaders_;
-  std::map<std::string, std::vector<api::Job>> held_rolls_;          // by cell, as it last answered
-  std::map<std::string, std::vector<api::PatchTrouble>> troubles_;   // likewise
-  std::map<std::string, Time> answered_as_of_;                       // likewise
-  std::map<std::string, std::map<std::string, Time>> jobs_seen_at_;  // at first, by cell and id
+  std::map<std::string, LastAnswer> answers_;  // by cell
   net::Timer timer_;
 };
 
