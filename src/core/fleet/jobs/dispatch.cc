@@ -28,8 +28,10 @@
 #include "core/fleet/planner/links.h"
 #include "core/fleet/planner/make_room.h"
 #include "core/fleet/planner/pace.h"
+#include "core/fleet/planner/packing.h"
 #include "core/fleet/planner/rehearsal.h"
 #include "core/fleet/planner/spread.h"
+#include "core/fleet/planner/trial.h"
 #include "core/fleet/planner/waves.h"
 #include "core/fleet/status/forwarders.h"
 #include "core/fleet/status/job_report.h"
@@ -142,6 +144,7 @@ class Survey {
     layout.guests.reserve(scope == Scope::kWaves ? model.vms().size() : 0);
     for (Index index = 0; index < hosts.size(); ++index) {
       const HostStage stage = layout.hosts[index].stage;
+      if (stage == HostStage::kSettled && layout.hosts[index].under_test) add_test_of(index);
       if (stage == HostStage::kSettled || (stage == HostStage::kWaiting && scope != Scope::kWaves))
         continue;
       add_guests_of(index);
@@ -222,15 +225,39 @@ class Survey {
     const Bystanders all = bystanders(job);
     const auto joined = fleet::make_room(layout, job, all.guests, is_stuck);
     if (!joined) return false;
-    for (const Index index : *joined) {
-      // A guest belongs to one job at a time, or each would keep replacing the other's notice.
-      if (const auto listed = std::ranges::find(guests, all.vms[index]); listed != guests.end()) {
-        layout.guests.erase(layout.guests.begin() + (listed - guests.begin()));
-        guests.erase(listed);
-      }
-      guests.push_back(all.vms[index]);
-    }
+    for (const Index index : *joined) note_joined(all.vms[index]);
     return true;
+  }
+
+  // Returns whether a move that is to show the host's speed is under way, or planned.
+  bool find_speed_test(Index job, const Host& host) {
+    // What fits there is known only once it is at rest.
+    const auto has_left = [](const auto& image) { return image.state() == image.FROZEN; };
+    if (!host.status->steady || !host.migrations->empty() ||
+        std::ranges::any_of(host.report->guests(), has_left)) {
+      return true;
+    }
+    std::vector<Layout::Guest*> all;
+    const bool keeps_yardstick =
+        host.attempt().before.rate == 0 && jobs[job]->status->waiting_guests == 1;
+    for (Index index = 0; index < guests.size(); ++index) {
+      if (layout.guests[index].job == job &&
+          (!keeps_yardstick || in_job(*guests[index], jobs[job]->id))) {
+        all.push_back(&layout.guests[index]);
+      }
+    }
+    Bystanders others = bystanders(job);
+    for (Index index = 0; index < others.guests.size(); ++index) {
+      if (in_job(*others.vms[index], jobs[job]->id)) all.push_back(&others.guests[index]);
+    }
+    const auto is_peer = [&](Index other) { return can_show_speed_of(host, *hosts[other]); };
+    const Layout::Guest* chosen = plan_speed_test(layout, host.index_in_plan, all, is_peer);
+    for (Index index = 0; index < others.guests.size(); ++index) {
+      if (chosen != &others.guests[index]) continue;
+      layout.guests.push_back(others.guests[index]);
+      note_joined(others.vms[index]);
+    }
+    return chosen != nullptr;
   }
 
   // For the cell's only job: see chart_course().
@@ -288,6 +315,16 @@ class Survey {
   std::vector<std::string> reasons_to_leave;  // of each straggler
 
  private:
+  // For a bystander that has joined the end of the layout's guests. A guest belongs to one job at a
+  // time, or each would keep replacing the other's notice.
+  void note_joined(const Vm* vm) {
+    if (const auto listed = std::ranges::find(guests, vm); listed != guests.end()) {
+      layout.guests.erase(layout.guests.begin() + (listed - guests.begin()));
+      guests.erase(listed);
+    }
+    guests.push_back(vm);
+  }
+
   Index index_of(const Job* job) const {
     const auto found = std::ranges::find(jobs, job);
     return found == jobs.end() ? kNone : static_cast<Index>(found - jobs.begin());
@@ -406,6 +443,7 @@ class Survey {
                         .movable = is_movable(model_, vm)};
     for (const Host* other : vm.status->other_images) guest.barred.push_back(other->index_in_plan);
     guest.id = label_of(vm.id);
+    guest.is_sick = vm.status->is_sick();
     guest.is_at_rest = spec.has_machine() && is_at_rest(condition_of(vm));
     add_experience(model_, vm, guest);
     if (spec.has_machine()) {
@@ -507,6 +545,31 @@ class Survey {
     if (easiest != its_guests.end()) easiest->tests_its_host = true;
   }
 
+  // A patched host sends its largest guest that fits elsewhere, since a small one can't be timed.
+  void add_test_of(Index index) {
+    const Host& host = *hosts[index];
+    if (!is_due_for_test(model_, host) || !host.migrations->empty()) return;
+    Packing packing(layout);
+    for (const Host* other : hosts) {
+      if (layout.hosts[other->index_in_plan].last_resort || !can_show_speed_of(host, *other) ||
+          host.watch.slow_with.contains(other->name())) {
+        packing.leave_out(other->index_in_plan);
+      }
+    }
+    by_name_.assign(host.vms->begin(), host.vms->end());
+    std::ranges::stable_sort(by_name_, std::greater<>(),
+                             [](const Vm* vm) { return vm->spec->pages(); });
+    for (const Vm* vm : by_name_) {
+      if (!vm->status->can_be_planned() || migrants_.contains(vm)) continue;
+      Layout::Guest guest = lay_out(*vm, index, layout.hosts[index].job);
+      guest.destination = packing.find(guest, Packing::Reach::kUnpatched);
+      if (!guest.movable || guest.is_sick || guest.destination == kNone) continue;
+      guest.tests_its_host = true;
+      guests.push_back(vm);
+      return layout.guests.push_back(std::move(guest));
+    }
+  }
+
   const Model& model_;
   std::unordered_map<std::string_view, Index> rack_index_;
   std::set<const Vm*> migrants_;
@@ -541,6 +604,18 @@ Wave turn_hosts(Model& model, Survey& survey, Index job, bool looks_ahead) {
     survey.layout.hosts[wave.give_back].open = false;  // until its cordon is lifted
   }
   return wave;
+}
+
+void time_soaking_hosts(const Model& model, Survey& survey, Index index) {
+  const Job& job = *survey.jobs[index];
+  for (const Host* host : job.status->hosts) {
+    host->watch.cannot_be_timed = false;
+    if (!awaits_speed_test(job, *host) || !host->status->reachable) continue;
+    host->watch.cannot_be_timed =
+        is_speed_hidden(job, *host)
+            ? !survey.find_speed_test(index, *host)
+            : !find_yardstick(model, job, *host, survey.layout, index, survey.hosts);
+  }
 }
 
 std::string id_of_move(Model& model, const Vm& vm, const Host& destination) {
@@ -744,7 +819,9 @@ void dispatch(Model& model, Scope scope) {
       survey.follow(*survey.jobs[job]->watch.course);
       if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
     }
-    if (rules.rolling) load_trial_hosts(model, *survey.jobs[job], survey.layout, job, survey.hosts);
+    if (!rules.rolling) continue;
+    load_trial_hosts(model, *survey.jobs[job], survey.layout, job, survey.hosts);
+    time_soaking_hosts(model, survey, job);
   }
 
   Moves moves = plan_moves(survey.layout);

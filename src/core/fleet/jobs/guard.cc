@@ -12,6 +12,7 @@
 #include "core/fleet/jobs/places.h"
 #include "core/fleet/jobs/put_off.h"
 #include "core/fleet/jobs/soak.h"
+#include "core/fleet/jobs/speed.h"
 #include "core/fleet/jobs/turns.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/status/job_views.h"
@@ -268,7 +269,7 @@ void note_progress(Model& model, const Job& job) {
   const auto is_timed = [&](const Host* host) {
     const bool is_patched = host->phase() == Phase::PATCHING || host->phase() == Phase::CHECKING;
     return (is_patched && job.request().patch_deadline_s() > 0) ||
-           (host->is_soaking() && host->watch.soak.counted_at && !host->watch.awaits_speed_test);
+           (host->is_soaking() && host->watch.soak.counted_at && !awaits_speed_test(job, *host));
   };
   const auto advances = [&](const Migration* migration) {
     return model.job_of(*migration) == &job && model.now() - migration->progress->advanced_at < 2s;

@@ -82,8 +82,12 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
     }
     // It still has the old firmware, so a rescue needs its room.
     if (phase == Phase::EMPTYING && has_halted_for_harm(job)) return give_back(model, host);
+    if (phase == Phase::EMPTYING && job.watch.witnesses.contains(&host))
+      return give_back(model, host);
   }
-  if (step_back_if_blocked(model, host) || step_back_if_vetoed(model, host)) return;
+  if (step_back_if_blocked(model, host) || step_back_if_vetoed(model, host) ||
+      step_back_if_guests_hang(model, host))
+    return;
   if (phase == Phase::LATCHING && report.guests_size() > 0) {
     return transition(model, host, Turn::kRefill);  // the record is old
   }

@@ -6,6 +6,7 @@
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/unmovable.h"
 #include "core/fleet/status/job_views.h"
+#include "core/fleet/status/views.h"
 
 namespace ferry::fleet {
 namespace {
@@ -15,6 +16,7 @@ constexpr uint32_t kVetoesInARow = 3;
 // The wait doubles each time that the host is put off.
 constexpr Duration kFirstWait = 5s;
 constexpr Duration kLongestWait = 5min;
+constexpr Duration kTimeToWake = 60s;
 
 // The command has refused it again in this turn of its host, and has not relented since.
 bool is_vetoed(const Host& host, const Vm& vm) {
@@ -25,14 +27,21 @@ bool is_vetoed(const Host& host, const Vm& vm) {
 }
 
 bool waits_for_its_guest(const Model& model, const Host& host) {
-  return host.phase() == Phase::WAITING && host.watch.put_off_until > model.awake();
+  return host.phase() == Phase::WAITING &&
+         (host.watch.put_off_until > model.awake() || host.watch.only_hung_guests_since);
+}
+
+bool hangs(const Vm* vm) {
+  return vm->status->is_alive() &&
+         condition_of(*vm).trouble() == wire::GuestCondition::UNRESPONSIVE;
 }
 
 }  // namespace
 
 bool is_put_off(const Model& model, const Job& job, const Host& host) {
   return waits_for_its_guest(model, host) ||
-         (host.phase() == Phase::WAITING && job.watch.racks_set_aside.contains(host.rack()));
+         (host.phase() == Phase::WAITING &&
+          (job.watch.racks_set_aside.contains(host.rack()) || job.watch.witnesses.contains(&host)));
 }
 
 void count_veto(const Model& model, const EndedMove& move) {
@@ -62,18 +71,45 @@ bool step_back_if_vetoed(Model& model, const Host& host) {
   return true;
 }
 
+bool step_back_if_guests_hang(Model& model, const Host& host) {
+  std::optional<Time>& since = host.watch.only_hung_guests_since;
+  const auto may_leave = [](const Vm* vm) { return vm->status->is_alive() && !hangs(vm); };
+  const bool is_emptying = host.phase() == Phase::EMPTYING;
+  if (!host.status->has_disobedient_guest || std::ranges::none_of(*host.vms, hangs) ||
+      (is_emptying && std::ranges::any_of(*host.vms, may_leave))) {
+    since.reset();
+    return false;
+  }
+  if (!is_emptying) return false;
+  if (!since) since = model.awake();
+  if (model.awake() - *since < kTimeToWake) return false;
+  for (const Migration* move : *host.migrations) {
+    if (!move->status->committed && model.job_of(*move) == host.status->job) {
+      withdraw_migration(model, *move, "its guest does not answer");
+    }
+  }
+  give_back(model, host);
+  return true;
+}
+
 std::string describe_put_off(const Model& model, const Job& job) {
   std::vector<std::string> vetoed;
+  std::vector<std::string> hung;
   for (const Host* host : job.status->hosts) {
-    if (waits_for_its_guest(model, *host) && !host->watch.vetoes.empty())
-      vetoed.push_back(host->name());
+    if (!waits_for_its_guest(model, *host)) continue;
+    if (!host->watch.vetoes.empty()) vetoed.push_back(host->name());
+    if (host->watch.only_hung_guests_since) hung.push_back(host->name());
   }
   std::set<std::string> racks = job.watch.racks_set_aside;
   racks.insert(job.watch.silent_racks.begin(), job.watch.silent_racks.end());
+  for (const Host* witness : job.watch.witnesses) racks.insert(witness->rack());
   std::vector<std::string> parts{describe_awaited_guests(model, job)};
   if (!vetoed.empty()) {
     parts.push_back(fmt::format("it has put off {}, where the before-move command refuses a guest",
                                 some_of(vetoed)));
+  }
+  if (!hung.empty()) {
+    parts.push_back(fmt::format("it has put off {}, where a guest is unresponsive", some_of(hung)));
   }
   if (!racks.empty()) {
     parts.push_back(fmt::format("it waits out an outage of rack {} that hit unpatched hosts too",

@@ -1,6 +1,5 @@
 // What a roll goes on past, and what still stops it, on a whole Cell.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/fleet/testing/rig.h"
 
@@ -92,10 +91,23 @@ TEST(SilentRacks, TheRestOfTheFleetIsPatchedOnceTheOnlyCanaryHasPassed) {
   EXPECT_EQ(roll_past_canarys_rack("election"), api::Job::completed);
 }
 
-// An expected failure: journal/bugs/rolls-flapping-rack-loses-its-witness.md.
 TEST(SilentRacks, OneThatFlapsKeepsAHostThatShowsThePatchIsNotToBlame) {
-  const api::Job::State state = roll_past_canarys_rack("flaps");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, api::Job::completed), "completed");
+  EXPECT_EQ(roll_past_canarys_rack("flaps"), api::Job::completed);
+}
+
+TEST(HungGuests, OneOnAnUnpatchedHostKeepsNoOtherHostFromItsPatch) {
+  Rig rig(2, 3, 4096);
+  give_each_a_guest(rig);
+  rig.submit(kRollAll + std::string("soak_s: 5 max_hosts_down: 1"));
+  ModelHosts::Image& hung = rig.hosts["r0h1"].images.at("r0h1");
+  hung.guest.mutable_condition()->set_trouble(wire::GuestCondition::UNRESPONSIVE);
+  hung.ignores_stop = true;
+  EXPECT_TRUE(rig.run_until([&] { return count_patched(rig) == 5; }, 900s));
+  rig.run(100s);
+  EXPECT_THAT(rig.job().reason(), HasSubstr("it has put off r0h1"));
+  hung.guest.clear_condition();
+  hung.ignores_stop = false;
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
 TEST(SilentRacks, OneRebootOfASwitchGivesTheRollNoSecondCanary) {

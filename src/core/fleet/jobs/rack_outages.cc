@@ -85,7 +85,12 @@ bool is_surely_silent(const Model& model, const Host& host) {
 void note_spell(const Model& model, const Host& host, Duration calm) {
   Host::Watch& watch = host.watch;
   const std::optional<Time> last = std::exchange(watch.last_rack_silence, model.awake());
-  if (!last || model.awake() - *last > calm) watch.first_rack_silence = model.awake();
+  if (!last || model.awake() - *last > calm) {
+    watch.first_rack_silence = model.awake();
+    watch.rack_heard_for = {};
+  } else if (model.awake() - *last > model.settings.silence_limit) {
+    watch.rack_heard_for = model.awake() - *last;
+  }
 }
 
 }  // namespace
@@ -206,6 +211,31 @@ void weigh_rack_silences(Model& model, const Job& job, const Host& host, Duratio
   if (is_set_aside) job.watch.racks_set_aside.insert(host.rack());
   const bool is_given_up = host.phase() == Phase::FAILED || (is_set_aside && !has_limit(job));
   if (is_surely_silent(model, host) && !is_given_up) job.watch.silent_racks.insert(host.rack());
+}
+
+void keep_witnesses(const Model& model, const Job& job, Duration patience) {
+  job.watch.witnesses.clear();
+  std::map<std::string_view, const Host*> flapping;
+  for (const Host* host : job.status->hosts) {
+    const Duration next_is_due = std::min(2 * host->watch.rack_heard_for, patience);
+    if (host->watch.last_rack_silence > model.awake() - next_is_due)
+      flapping.try_emplace(host->rack());
+  }
+  if (flapping.empty() || !has_limit(job)) return;
+  const auto cost = [&](const Host& host) {
+    return std::pair(host.status->job == &job && host.phase() != Phase::FAILED, host.phase());
+  };
+  for (const auto& [name, host] : model.hosts()) {
+    const auto rack = flapping.find(host.rack());
+    if (rack == flapping.end() || !is_untouched(job, host) || host.phase() == Phase::LATCHING ||
+        host.status->dead() || host.status->retired || host.report->safe_to_reboot()) {
+      continue;
+    }
+    if (!rack->second || cost(host) < cost(*rack->second)) rack->second = &host;
+  }
+  for (const auto& [rack, witness] : flapping) {
+    if (witness && cost(*witness).first) job.watch.witnesses.insert(witness);
+  }
 }
 
 }  // namespace ferry::fleet

@@ -35,4 +35,8 @@ void record_unpatched_silences(Model& model, const Job& job);
 // have stopped for as long.
 void weigh_rack_silences(Model& model, const Job& job, const Host& host, Duration patience);
 
+// Finds one host in each rack that flaps, which is to stay unpatched until the rack has been heard
+// for twice as long as between its last two outages, or for `patience`.
+void keep_witnesses(const Model& model, const Job& job, Duration patience);
+
 }  // namespace ferry::fleet

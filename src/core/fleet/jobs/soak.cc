@@ -109,50 +109,50 @@ void soak(Model& model, const Job& job, const Host& host) {
   time.is_empty = is_empty;
   time.counted_at = model.awake();
   if (soak_left(model, job, host) > 0s) return;
+  if (awaits_speed_test(job, host) && !job.record->view().part_is_through()) return;
   if (is_empty && has_given_up) {
     transition(model, host, Turn::kGaveWay);
   } else if (is_empty) {
     // While guests wait, only a fresh plan can tell where they may go.
     if (job.status->waiting_guests == 0) end_empty_soak(model, job, host);
-  } else if (!host.watch.awaits_speed_test || job.record->view().part_is_through()) {
+  } else {
     transition(model, host, Turn::kSoaked);
   }
+}
+
+bool find_yardstick(const Model& model, const Job& job, const Host& host, Layout& layout,
+                    Index index, std::span<const Host* const> hosts) {
+  const auto measures_its_kind = [&](const Migration* move) {
+    return is_yardstick(job, host, *move->source, *move->destination) &&
+           move->source->status->reachable && move->destination->status->reachable;
+  };
+  const auto counts = [&](Index from, Index to) {
+    return is_yardstick(job, host, *hosts[from], *hosts[to]);
+  };
+  const uint64_t pages = pages_for_yardstick(job, host);
+  return pages > 0 && is_on_trial(job, host) &&
+         (std::ranges::any_of(model.totals->in_flight, measures_its_kind) ||
+          plan_yardstick(layout, index, pages, counts));
 }
 
 void load_trial_hosts(Model& model, const Job& job, Layout& layout, Index index,
                       std::span<const Host* const> hosts) {
   std::vector<TrialHost> on_trial;
   for (const Host* host : job.status->hosts) {
-    host->watch.awaits_speed_test = host->watch.suits_no_guest = false;
+    host->watch.suits_no_guest = false;
     if (!is_on_trial(job, *host) || !host->status->reachable || host->findings().is_set_aside)
       continue;
     if (host->report->hypervisor().probing()) return;
     const bool in_service = host->status->takes_guests || host->status->reopening;
-    const auto is_quick = [](const Migration* move) { return !is_slow_source(*move->source); };
     const auto stays = [](const auto& image) { return image.state() == image.RUNNING; };
-    const auto measures_its_kind = [&](const Migration* move) {
-      return is_yardstick(job, *host, *move->source, *move->destination) &&
-             move->source->status->reachable && move->destination->status->reachable;
-    };
-    const uint64_t yardstick_pages = pages_for_yardstick(job, *host);
-    host->watch.awaits_speed_test =
-        (is_speed_hidden(*host) && std::ranges::any_of(*host->migrations, is_quick)) ||
-        (yardstick_pages > 0 &&
-         (std::ranges::any_of(model.totals->in_flight, measures_its_kind) ||
-          plan_yardstick(layout, index, yardstick_pages, [&](Index from, Index to) {
-            return is_yardstick(job, *host, *hosts[from], *hosts[to]);
-          })));
-    on_trial.push_back(
-        {.host = host->index_in_plan,
-         .memory_pages = in_service ? host->status->recorded.memory_pages : 0,
-         .guests = guests_on_or_bound_for(*host),
-         .needs_quick_source = is_speed_hidden(*host) && !host->watch.awaits_speed_test,
-         .is_freeing_room = !std::ranges::all_of(host->report->guests(), stays)});
+    on_trial.push_back({.host = host->index_in_plan,
+                        .memory_pages = in_service ? host->status->recorded.memory_pages : 0,
+                        .guests = guests_on_or_bound_for(*host),
+                        .is_freeing_room = !std::ranges::all_of(host->report->guests(), stays)});
   }
   if (job.watch.awaits_canary) settle_for_empty_soaks(model, job);
   if (on_trial.empty() || job.request().soak_s() == 0) return;
   const TrialPlan trial = plan_trial(layout, index, on_trial);
-  for (const Index host : trial.to_show_speed) hosts[host]->watch.awaits_speed_test = true;
   for (const Index empty : trial.left_empty) {
     const Host& host = *hosts[empty];
     if (contains(trial.useless, empty) && host.status->takes_guests &&
@@ -162,7 +162,9 @@ void load_trial_hosts(Model& model, const Job& job, Layout& layout, Index index,
       continue;
     }
     host.watch.suits_no_guest = true;
-    if (!host.watch.soak.counted_at || soak_left(model, job, host) > 0s) continue;
+    if (!host.watch.soak.counted_at || soak_left(model, job, host) > 0s ||
+        awaits_speed_test(job, host))
+      continue;
     if (could_try_its_kind(model, job, host, layout, index)) {
       transition(model, host, Turn::kGaveWay);
     } else if (trial.guests >= job.status->waiting_guests) {  // or another job has one of them

@@ -26,5 +26,8 @@ void soak(Model& model, const Job& job, const Host& host);
 // the layout, and `hosts` are the layout's.
 void load_trial_hosts(Model& model, const Job& job, Layout& layout, Index index,
                       std::span<const Host* const> hosts);
+// Likewise for a canary's yardstick (speed.h). Returns whether one is under way, or planned.
+bool find_yardstick(const Model& model, const Job& job, const Host& host, Layout& layout,
+                    Index index, std::span<const Host* const> hosts);
 
 }  // namespace ferry::fleet

@@ -16,9 +16,11 @@ constexpr Duration kTimeToShowSpeed = 3s;
 constexpr double kMuchSlower = 10;
 constexpr double kWorthRecording = 1.1;
 constexpr Duration kTimeToAverage = 1s;
+constexpr Duration kRateIsStale = 1s;
 constexpr double kRatesVary = 1.5;  // between two readings of one link
 // A patch is taken to be quick if so many hosts have been quick with it, for each that has not.
 constexpr size_t kQuickForEachOther = 8;
+constexpr size_t kMostPresumedSlow = 2;  // of the sources of one host
 
 double sent_by(const Host& source) {
   double rate = 0;
@@ -48,9 +50,14 @@ bool is_unmeasured_canary(const Host& host) {
   return host.attempt().before.rate == 0 && host.is_soaking() && has_untried_patch(host);
 }
 
+bool has_yet_to_show_speed(const Host& host) {
+  return host.may_have_patch() &&
+         (was_never_quick(host) || (is_unmeasured_canary(host) && host.findings().best_rate == 0));
+}
+
 void note_slow_feed(Model& model, const Host& host) {
-  if (!host.findings().was_fed_slowly && host.may_have_patch()) {
-    model.edit(host).attempt.findings.was_fed_slowly = true;
+  if (has_yet_to_show_speed(host) && host.findings().untimed_pages < host.status->used_pages) {
+    model.edit(host).attempt.findings.untimed_pages = host.status->used_pages;
   }
 }
 
@@ -180,8 +187,8 @@ bool is_quick_on_its_kind(const Job& job, const Host& host) {
 }
 
 // It may have no guest left to send, or only one too small to tell, or the roll no unpatched host.
-// If it was not quick in that test, or never has been, and the patch has been on nearly every host,
-// then it is the likelier cause.
+// If it was not quick in that test, or never has been, and the patch has been quick on nearly every
+// host, or in a move from this one, then it is the likelier cause.
 void judge_untested(const Model& model, const Job& job, const Host& source, const Host& host) {
   Host::Watch& watch = source.watch;
   const auto is_test = [&](const Migration* move) { return is_untouched(job, *move->destination); };
@@ -190,12 +197,17 @@ void judge_untested(const Model& model, const Job& job, const Host& source, cons
     watch.test_rate = std::max(watch.test_rate, (*test)->progress->bytes_per_s);
     return;
   }
+  const double most = watch.test_rate > 0 ? watch.test_rate : watch.best_rate;
   if (model.awake() - watch.doubted_at < kTimeToShowSpeed || !is_under_test(job, source) ||
-      !is_quick_on_its_kind(job, host)) {
+      2 * most >= host.attempt().before.rate) {
     return;
   }
-  const double most = watch.test_rate > 0 ? watch.test_rate : watch.best_rate;
-  if (2 * most < host.attempt().before.rate) host.watch.presumed_slow.insert(&source);
+  if (host.watch.presumed_slow.size() >= kMostPresumedSlow) return;
+  if (host.watch.has_sent_quickly || is_quick_on_its_kind(job, host)) {
+    host.watch.presumed_slow.insert(&source);
+  } else if (was_never_quick(host) && watch.test_rate == 0) {
+    job.watch.sources_in_doubt.insert(&host);
+  }
 }
 
 // The planner leaves a host that it knows to be slow, and then avoids it, so no move may show more.
@@ -216,6 +228,24 @@ bool note_if_avoided(Model& model, const Host& host) {
   }
   if (is_slow) set_slow(model, host, true);
   return is_slow;
+}
+
+bool is_advancing(const Model& model, const Migration& move) {
+  return move.progress->destination && model.now() - move.progress->advanced_at <= kRateIsStale;
+}
+
+// A move that shares its links on purpose, or is near its cap, says nothing of them.
+bool is_held_back(const Model& model, const Migration& move) {
+  const Job* owner = model.job_of(move);
+  const double cap = from_mbit(move.progress->destination->bandwidth_mbit());
+  return (owner && owner->request().fill()) || (cap > 0 && move.progress->bytes_per_s > cap / 2);
+}
+
+void watch_move(const Model& model, const Host& host, const Migration& move, Duration elapsed) {
+  if (is_advancing(model, move)) move.was_held_back |= is_held_back(model, move);
+  if (move.destination == &host && move.released_at && model.silence(host) <= kRateIsStale) {
+    move.watched_for += elapsed;
+  }
 }
 
 }  // namespace
@@ -242,8 +272,33 @@ bool is_under_test(const Job& job, const Host& source) {
          job.may_start_unless_held();
 }
 
-bool is_speed_hidden(const Host& host) {
-  return host.findings().was_fed_slowly && was_never_quick(host);
+bool is_speed_hidden(const Job& job, const Host& host) {
+  return host.findings().untimed_pages > 0 && host.phase() == Phase::DONE &&
+         has_yet_to_show_speed(host) && has_limit(job);
+}
+
+bool can_show_speed_of(const Host& host, const Host& peer) {
+  return !is_slow_source(peer) && !host.watch.presumed_slow.contains(&peer);
+}
+
+void note_timing(Model& model, const EndedMove& move) {
+  if (move.source->findings().is_slow && move.rate * kGrey >= move.source->attempt().before.rate) {
+    move.source->watch.has_sent_quickly = was_never_quick(*move.source);
+  }
+  const Host& host = *move.destination;
+  if (!host.is_soaking() || !has_yet_to_show_speed(host)) return;
+  const uint64_t untimed = host.findings().untimed_pages;
+  if (!move.unwatched_for || *move.unwatched_for > kRateIsStale) {
+    // A test that goes unwatched too need only be repeated.
+    model.edit(host).attempt.findings.untimed_pages = std::max(untimed, move.pages);
+  } else if (untimed > 0 && can_show_speed_of(host, *move.source)) {
+    model.edit(host).attempt.findings.untimed_pages = untimed - std::min(untimed, move.pages);
+  }
+}
+
+bool awaits_speed_test(const Job& job, const Host& host) {
+  return !host.watch.cannot_be_timed &&
+         (is_speed_hidden(job, host) || pages_for_yardstick(job, host) > 0);
 }
 
 uint64_t pages_for_yardstick(const Job& job, const Host& host) {
@@ -297,20 +352,20 @@ bool keeps_guest_from_test(const Model& model, const Migration& migration) {
   return is_parked(migration) || &migration == std::ranges::min(*source.migrations, {}, cost);
 }
 
-// A move that shares its links on purpose, or is near its cap, says nothing of them.
 void measure_speed(Model& model, const Host& host, Duration elapsed) {
+  for (const Migration* move : *host.migrations) watch_move(model, host, *move, elapsed);
   if (note_if_avoided(model, host)) return;
   double rate = 0;
   std::vector<const Host*> peers;
   for (const Migration* move : *host.migrations) {
     const Progress& progress = *move->progress;
-    const Job* owner = model.job_of(*move);
-    if (!progress.destination || model.now() - progress.advanced_at > 1s) continue;
+    if (!is_advancing(model, *move)) continue;
     if (progress.passes_zeros()) return;
     move->best_rate = std::max(move->best_rate, move->speedometer->sure_rate);
-    const double cap = progress.destination->bandwidth_mbit() * 1e6 / 8;
-    if ((owner && owner->request().fill()) || (cap > 0 && progress.bytes_per_s > cap / 2)) return;
+    if (is_held_back(model, *move)) return;
     const Host& source = *move->source;
+    // Firmware may slow only what a host receives.
+    if (&source == &host && host.may_have_patch() && was_never_quick(host)) continue;
     if (&source != &host && explains(source, sent_by(source), shares_of(source, host), host)) {
       note_slow_feed(model, host);
       continue;

@@ -85,9 +85,9 @@ struct Attempt {
     std::string hung_guest;             // its id, if one hangs now
     Table<uint32_t> reboots;  // of each guest of its soak, by id: those that are accounted for
     std::set<std::string> failed_arrivals;  // their guests or sources, since one last arrived
-    double best_rate = 0;         // once that is quick, or has nothing to be compared with
-    bool was_fed_slowly = false;  // by a source that would make any host seem slow
-    struct SlowMoves {            // those for which it `is_slow`, as in Host::Watch
+    double best_rate = 0;        // once that is quick, or has nothing to be compared with
+    uint64_t untimed_pages = 0;  // that came unwatched, or from a source that is slow itself
+    struct SlowMoves {           // those for which it `is_slow`, as in Host::Watch
       std::vector<std::string> peers;
       double rate = 0;
       double shares = 0;

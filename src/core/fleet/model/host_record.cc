@@ -112,7 +112,7 @@ Attempt attempt_in(const Record& record) {
   Attempt::Findings& findings = attempt.findings;
   findings.failed_arrivals = {record.failed_arrivals().begin(), record.failed_arrivals().end()};
   findings.best_rate = record.rate_since();
-  findings.was_fed_slowly = record.was_fed_slowly();
+  findings.untimed_pages = record.untimed_pages();
   findings.slow_moves = {.peers = {record.slow_peers().begin(), record.slow_peers().end()},
                          .rate = record.slow_rate(),
                          .shares = record.slow_shares()};
@@ -168,7 +168,7 @@ void write_attempt(const Attempt& attempt, Record& record) {
   *record.mutable_failed_arrivals() = {findings.failed_arrivals.begin(),
                                        findings.failed_arrivals.end()};
   record.set_rate_since(findings.best_rate);
-  record.set_was_fed_slowly(findings.was_fed_slowly);
+  record.set_untimed_pages(findings.untimed_pages);
   const Attempt::Findings::SlowMoves& slow = findings.slow_moves;
   *record.mutable_slow_peers() = {slow.peers.begin(), slow.peers.end()};
   record.set_slow_rate(slow.rate);

@@ -89,7 +89,7 @@ TEST(HostRecords, ARecordFromMidRollComesBackWhole) {
         hardware: 'x' abilities_before: 4 pages_before: 5 rate_before: 6 uncleared_by: 'pilot'
         had_level: true slow: true had_mishap: true fell_silent_alone: true is_silent_alone: true
         guests_hung_together: true hung_guest: 'g' patch_repeats: 2 failed_arrivals: 'g'
-        rate_is_of_peers: true rate_since: 3 was_fed_slowly: true slow_peers: 'b' slow_rate: 1
+        rate_is_of_peers: true rate_since: 3 untimed_pages: 5 slow_peers: 'b' slow_rate: 1
         slow_shares: 2)");
     EXPECT_EQ(rewritten(read_intent(record)).DebugString(), record.DebugString());
   }

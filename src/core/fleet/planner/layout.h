@@ -113,6 +113,7 @@ struct Layout {
     wire::Seats seats;           // what it takes of its host's NUMA nodes
     Index owed_step = kNone;     // where a plan for that, which has begun, has yet to send it
     bool is_at_rest = false;     // it executes nothing, so it can't try a patch
+    bool is_sick = false;
     bool keeps_failing = false;  // its moves do, as when they are vetoed
     uint64_t id = 0;
     bool awaits_its_step = false;  // of its job's course (course.h)

@@ -78,8 +78,7 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
         trial.useless.push_back(canary.host);
     }
     size_t has = canary.guests;
-    const size_t wanted = canary.needs_quick_source ? has + 1 : share;
-    if (has >= wanted) continue;
+    if (has >= share) continue;
     std::vector<Guest*> line = line_up(layout, guests, canary.host);
     std::erase_if(line, avoids);
     std::ranges::stable_partition(
@@ -87,16 +86,13 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
     for (Guest* guest : line) {
       // A group's spread narrows only for a canary that would otherwise stay empty.
       if (spread.narrows(*guest, canary.host) && (has > 0 || guest->keeps_spread)) continue;
-      const bool is_slow = layout.hosts[guest->host].is_slow_source;
-      if (is_slow && has >= share) continue;
       if (!room.fits(*guest, canary.host) || room.clashes(guest->label, canary.host)) {
         continue;
       }
       guest->destination = canary.host;
       room.place(*guest, canary.host);
       spread.place(*guest, canary.host);
-      if (canary.needs_quick_source && !is_slow) trial.to_show_speed.push_back(canary.host);
-      if (++has == wanted) break;
+      if (++has == share) break;
     }
   }
   return trial;
@@ -129,6 +125,51 @@ bool plan_yardstick(Layout& layout, Index job, uint64_t pages,
     }
   }
   return false;
+}
+
+Guest* plan_speed_test(const Layout& layout, Index host, std::vector<Guest*> guests,
+                       const std::function<bool(Index)>& is_peer) {
+  const auto is_bound_there = [&](const Guest* guest) {
+    return guest->destination == host && is_peer(guest->host);
+  };
+  if (const auto bound = std::ranges::find_if(guests, is_bound_there); bound != guests.end()) {
+    return *bound;
+  }
+  std::erase_if(guests, [&](const Guest* guest) {
+    return guest->destination != kNone || guest->keeps_failing || guest->is_sick ||
+           !layout.hosts[guest->host].steady;
+  });
+  std::ranges::stable_sort(guests, {}, [&](const Guest* guest) {
+    const bool may_stay = layout.hosts[guest->host].stage == Layout::Host::Stage::kSettled;
+    return std::tuple(guest->under_notice, may_stay, UINT64_MAX - guest->pages);
+  });
+  const Packing packing(layout);
+  const auto send = [&](Guest& guest, Index index) {
+    const Layout::Host& to = layout.hosts[index];
+    if (!to.open || !to.steady || to.suspect || !packing.fits(guest, index) ||
+        !packing.suits(guest, index, Packing::Reach::kUnpatched) ||
+        pace_of(layout, guest, index).is_hopeless()) {
+      return false;
+    }
+    guest.destination = index;
+    guest.awaits_its_step = false;
+    return true;
+  };
+  for (Guest* guest : guests) {
+    if (is_peer(guest->host) && send(*guest, host)) return guest;
+  }
+  for (Guest* guest : guests) {
+    const bool may_return = layout.hosts[host].open && layout.can_run_on(*guest, host) &&
+                            !guest->avoids_canaries && !guest->keeps_spread;
+    if (guest->host != host || !may_return) continue;
+    for (Index index = 0; index < layout.hosts.size(); ++index) {
+      const Layout::Host& peer = layout.hosts[index];
+      if (is_peer(index) && !peer.is_canary && !layout.is_last_resort(guest->job, peer) &&
+          send(*guest, index))
+        return guest;
+    }
+  }
+  return nullptr;
 }
 
 // Its own guests count, since they may come back.

@@ -11,17 +11,15 @@ namespace ferry::fleet {
 // A canary that is back from its patch.
 struct TrialHost {
   Index host = 0;
-  uint64_t memory_pages = 0;        // 0 if it is out of service
-  uint32_t guests = 0;              // that it runs, or that are on their way to it
-  bool needs_quick_source = false;  // to show its own speed, however many guests it has
-  bool is_freeing_room = false;     // it has an image that is to go
+  uint64_t memory_pages = 0;     // 0 if it is out of service
+  uint32_t guests = 0;           // that it runs, or that are on their way to it
+  bool is_freeing_room = false;  // it has an image that is to go
 };
 
 struct TrialPlan {
-  std::vector<Index> left_empty;     // canaries that have no running guest, and can get none
-  std::vector<Index> useless;        // of those, the ones that can't run any of the guests
-  std::vector<Index> to_show_speed;  // canaries that need a quick source, and are to get one
-  size_t guests = 0;  // of the job, and those of its hosts that no job may send there
+  std::vector<Index> left_empty;  // canaries that have no running guest, and can get none
+  std::vector<Index> useless;     // of those, the ones that can't run any of the guests
+  size_t guests = 0;              // of the job, and those of its hosts that no job may send there
 };
 
 // Makes a canary the destination of some of the job's guests, until it has as many as the job's
@@ -32,6 +30,12 @@ TrialPlan plan_trial(Layout& layout, Index job, std::span<const TrialHost> canar
 // else the largest. Returns false if none can go, and none could by waiting.
 bool plan_yardstick(Layout& layout, Index job, uint64_t pages,
                     const std::function<bool(Index source, Index destination)>& counts);
+
+// Gives one of `guests` a destination, so that the host's speed shows: the largest that can come
+// from one of its peers, and best one that must move anyway. If none can, one of the host's own
+// goes to a peer, to come back. Returns that guest, or null.
+Layout::Guest* plan_speed_test(const Layout& layout, Index host, std::vector<Layout::Guest*> guests,
+                               const std::function<bool(Index)>& is_peer);
 
 // Whether the host, with that much memory, could get a running guest once it is patched and open.
 bool could_be_tried(const Layout& layout, Index job, Index host, uint64_t memory_pages);

@@ -200,7 +200,7 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
     conclude(source, *origin, Outcome::COMPLETED, origin->outbound);
     source.images.erase(vm);
   } else if (!out->committed()) {
-    if (!origin->allowed) return;
+    if (!origin->allowed || origin->ignores_stop) return;
     if (precopies && arrived < in.data_pages()) return in.set_data_pages_arrived(arrived);
     out->set_committed(true);
     out->set_state(wire::HANDOVER);

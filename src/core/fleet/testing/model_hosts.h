@@ -17,6 +17,7 @@ class ModelHosts {
     std::optional<wire::MigrationReport> outbound;
     std::optional<wire::MigrationReport> inbound;
     bool allowed = false;
+    bool ignores_stop = false;  // so it is never handed over
   };
 
   struct Host {
