@@ -206,6 +206,12 @@ class Survey {
     std::set<const Vm*> taken = migrants_;
     for (Index index = 0; index < guests.size(); ++index) {
       if (layout.is_due(layout.guests[index])) taken.insert(guests[index]);
+      // One that this job has moved does not wait for a move that is booked for later.
+      const Index other = layout.guests[index].job;
+      if (migrants_.contains(guests[index]) && layout.jobs[other].paused &&
+          in_job(*guests[index], jobs[job]->id)) {
+        taken.erase(guests[index]);
+      }
     }
     for (Index index = 0; index < hosts.size(); ++index) {
       const Layout::Host& host = layout.hosts[index];
@@ -260,8 +266,8 @@ class Survey {
     return chosen != nullptr;
   }
 
-  // For the cell's only job: see chart_course().
-  Layout at_rest() {
+  // See chart_course().
+  Layout at_rest(Index job) {
     const auto place_of = [](const Vm& vm) {
       return vm.migrations->empty() ? &vm.host() : (*vm.migrations->begin())->destination;
     };
@@ -276,7 +282,7 @@ class Survey {
     });
     std::vector<Layout::Guest> all;
     for (const Vm* vm : vms) {
-      Layout::Guest& guest = all.emplace_back(lay_out(*vm, place_of(*vm)->index_in_plan, 0));
+      Layout::Guest& guest = all.emplace_back(lay_out(*vm, place_of(*vm)->index_in_plan, job));
       if (!vm->migrations->empty() && std::exchange(guest.owed_step, kNone) != kNone) {
         guest.may_step_aside = false;
       }
@@ -300,10 +306,12 @@ class Survey {
     return rest;
   }
 
-  void follow(const Course& course) {
-    const Bystanders all = bystanders(0);
-    for (const Index index : follow_with_guests(course, layout, all.guests)) {
-      guests.push_back(all.vms[index]);
+  void follow(Index job) {
+    const Bystanders all = bystanders(job);
+    const std::vector<Index> joined =
+        follow_with_guests(*jobs[job]->watch.course, layout, job, all.guests);
+    for (const Index index : joined) {
+      note_joined(all.vms[index]);
     }
   }
 
@@ -587,7 +595,7 @@ Wave choose_wave(Model& model, Survey& survey, Index index, bool looks_ahead) {
     Wave wave = plan_wave(survey.layout, index);
     const auto turn = [&](Layout& layout) { apply({wave.begin, wave.give_back}, layout); };
     if (!looks_ahead || (wave.begin.empty() && wave.give_back == kNone) ||
-        may_take_step(model, job, survey.at_rest(), turn)) {
+        may_take_step(model, job, index, survey.at_rest(index), turn)) {
       return wave;
     }
   }
@@ -805,7 +813,8 @@ void dispatch(Model& model, Scope scope) {
   withdraw_unwanted_moves(model);
 
   const Job* careful = job_to_look_ahead(model);
-  if (careful) scope = Scope::kWaves;
+  const bool checks_steps = careful && rehearses_each_step(model);
+  if (checks_steps || (careful && follows_course(*careful))) scope = Scope::kWaves;
   Survey survey(model, scope);
   if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
   std::vector<Wave> waves(survey.jobs.size());
@@ -813,10 +822,10 @@ void dispatch(Model& model, Scope scope) {
     const Layout::Job& rules = survey.layout.jobs[job];
     if (scope != Scope::kWaves || rules.paused) continue;
     if (rules.rolling && !lacks_time_to_patch(model, *survey.jobs[job])) {
-      waves[job] = turn_hosts(model, survey, job, careful != nullptr);
+      waves[job] = turn_hosts(model, survey, job, checks_steps);
     }
     if (follows_course(*survey.jobs[job])) {
-      survey.follow(*survey.jobs[job]->watch.course);
+      survey.follow(job);
       if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
     }
     if (!rules.rolling) continue;
@@ -847,8 +856,9 @@ void dispatch(Model& model, Scope scope) {
     if ((!is_stuck && !goes_on) || makes_room[job]) continue;
     // Two plans that begin at once would count on the same room, so the second waits its turn.
     makes_room[job] = has_begun_a_plan || survey.make_room(job, is_stuck);
-    if (!makes_room[job] && careful && moves.starts.empty() && has_no_step_left(model, *careful)) {
-      makes_room[job] = turn_to_course(model, *careful, survey.at_rest());
+    if (!makes_room[job] && careful == survey.jobs[job] && moves.starts.empty() &&
+        has_no_step_left(model, *careful)) {
+      makes_room[job] = turn_to_course(model, *careful, job, survey.at_rest(job));
       continue;
     }
     if (has_begun_a_plan || !makes_room[job]) continue;
@@ -859,12 +869,18 @@ void dispatch(Model& model, Scope scope) {
       return survey.layout.guests[start.guest].job == job;
     });
   }
-  const auto take_moves = [&](Layout& rest) {
-    add_starts(rest, survey.layout, moves, makes_room[0]);
-  };
-  if (careful && !follows_course(*careful) && !moves.starts.empty() &&
-      !may_take_step(model, *careful, survey.at_rest(), take_moves)) {
-    moves.starts.clear();
+  for (Index job = 0; job < survey.jobs.size() && checks_steps; ++job) {
+    const auto take_moves = [&](Layout& rest) {
+      add_starts(rest, survey.layout, moves, makes_room[job]);
+    };
+    const auto is_its_own = [&](const Moves::Start& start) {
+      return survey.layout.guests[start.guest].job == job;
+    };
+    if (survey.jobs[job] == careful && !follows_course(*careful) &&
+        std::ranges::any_of(moves.starts, is_its_own) &&
+        !may_take_step(model, *careful, job, survey.at_rest(job), take_moves)) {
+      std::erase_if(moves.starts, is_its_own);
+    }
   }
   for (const Index index : moves.leaves) {
     withdraw_migration(model, *survey.flows[survey.layout.stragglers[index].flow],
@@ -913,7 +929,7 @@ void dispatch(Model& model, Scope scope) {
     const Job& job = *survey.jobs[guest.job];
     vm.plan.wait = Wait::kNotPlanned;
     job.stuck.reset();
-    note_move_on_course(model, job, vm, guest, *survey.hosts[destination]);
+    note_move_on_course(model, job, vm, guest, *survey.hosts[destination], careful);
     vm.host().watch.has_sent = true;
     if (guest.tests_its_host) vm.host().watch.tested_at = model.awake();
     note_gathering(model, vm, *survey.hosts[destination],

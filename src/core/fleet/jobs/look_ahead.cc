@@ -8,7 +8,6 @@
 namespace ferry::fleet {
 namespace {
 
-constexpr size_t kMostHostsTimesGuests = 10'000;
 // A course that leads nowhere for so long is out of date.
 constexpr Duration kPatienceForCourse = 15s;
 
@@ -19,38 +18,57 @@ bool is_calm(const Model& model, const Job& job) {
     return !host.status->reachable || host.is_on_fallback() || is_put_off(model, job, host);
   };
   const auto has_failed = [](const auto& entry) { return entry.second.attempts->failed > 0; };
-  return job.may_start_moves() && !lacks_time_to_patch(model, job) &&
-         model.unix_time() >= job.notices_end_at &&
+  const auto cannot_leave = [&](const Vm* vm) {
+    return vm->status->is_alive() && vm->host().status->job == &job &&
+           vm->host().phase() <= Phase::EMPTYING;
+  };
+  return !lacks_time_to_patch(model, job) &&
          job.watch.progress_at > model.awake() - kPatienceForCourse &&
-         model.totals->troubled.empty() && std::ranges::none_of(model.hosts(), is_troubled) &&
+         std::ranges::none_of(model.totals->troubled, cannot_leave) &&
+         std::ranges::none_of(model.hosts(), is_troubled) &&
          std::ranges::none_of(model.vms(), has_failed);
+}
+
+bool follow(Model& model, const Job& job, std::optional<Course> fresh) {
+  std::optional<Course>& course = job.watch.course;
+  if (fresh) course = std::move(fresh);
+  if (!course || course->steps.empty()) return false;
+  course->is_followed = model.plan_due = true;
+  return true;
 }
 
 }  // namespace
 
 const Job* job_to_look_ahead(const Model& model) {
-  std::vector<const Job*> active;
+  std::vector<const Job*> at_work;
   for (const auto& [id, job] : model.jobs()) {
-    if (job.active()) active.push_back(&job);
+    // Room is kept for an evacuation even while it stands still.
+    const bool counts = job.is(api::JobRequest::rolling) ? job.may_start_moves()
+                                                         : job.is(api::JobRequest::evacuate);
+    if (job.active() && counts) at_work.push_back(&job);
   }
-  const bool may_look = active.size() == 1 && !active[0]->is(api::JobRequest::migrate) &&
-                        model.hosts().size() * model.vms().size() <= kMostHostsTimesGuests &&
-                        is_calm(model, *active[0]);
-  for (const Job* job : active) {
-    std::optional<Course>& course = job->watch.course;
-    if (course && (!may_look || course->hosts != model.hosts().size() || course->steps.empty())) {
+  const bool may_look =
+      at_work.size() == 1 && at_work[0]->may_start_moves() && is_calm(model, *at_work[0]);
+  for (const auto& [id, job] : model.jobs()) {
+    std::optional<Course>& course = job.watch.course;
+    if (course && ((!may_look && job.may_start_moves()) || !job.active() ||
+                   course->hosts != model.hosts().size() || course->steps.empty())) {
       course.reset();
     }
   }
-  return may_look ? active[0] : nullptr;
+  return may_look ? at_work[0] : nullptr;
 }
 
-bool may_take_step(Model& model, const Job& job, const Layout& at_rest,
+bool rehearses_each_step(const Model& model) {
+  return model.hosts().size() * model.vms().size() <= model.settings.most_to_look_ahead;
+}
+
+bool may_take_step(Model& model, const Job& job, Index index, const Layout& at_rest,
                    const std::function<void(Layout&)>& step) {
   Layout after = at_rest;
   step(after);
-  std::optional<Course> course = chart_course(std::move(after), 0);
-  if (!course) return !turn_to_course(model, job, at_rest);
+  std::optional<Course> course = chart_course(std::move(after), index);
+  if (!course) return !follow(model, job, chart_course(at_rest, index));
   job.watch.course = std::move(course);
   return true;
 }
@@ -63,16 +81,17 @@ bool has_no_step_left(const Model& model, const Job& job) {
          (!job.stuck || model.now() - job.stuck->steady_since < 1s);
 }
 
-bool turn_to_course(Model& model, const Job& job, const Layout& at_rest) {
-  std::optional<Course>& course = job.watch.course;
-  if (std::optional<Course> fresh = chart_course(at_rest, 0)) course = std::move(fresh);
-  if (!course || course->steps.empty()) return false;
-  course->is_followed = model.plan_due = true;
-  return true;
+bool turn_to_course(Model& model, const Job& job, Index index, const Layout& at_rest) {
+  if (follow(model, job, chart_course(at_rest, index))) return true;
+  return std::exchange(job.watch.searched_at, job.watch.done) != job.watch.done &&
+         follow(model, job, find_detour(at_rest, index));
 }
 
 void note_move_on_course(Model& model, const Job& job, const Vm& vm, const Layout::Guest& guest,
-                         const Host& destination) {
+                         const Host& destination, const Job* careful) {
+  if (&job != careful) {
+    for (const auto& [id, other] : model.jobs()) other.watch.course.reset();
+  }
   std::optional<Course>& course = job.watch.course;
   if (!course || !course->is_followed) return;
   const std::optional<Course::Step> step = take_step(*course, guest, destination.index_in_plan);

@@ -1,5 +1,7 @@
 #include "core/fleet/planner/course.h"
 
+#include <random>
+
 #include "core/fleet/planner/packing.h"
 #include "core/fleet/planner/rehearsal.h"
 
@@ -8,6 +10,35 @@ namespace ferry::fleet {
 using Guest = Layout::Guest;
 using Stage = Layout::Host::Stage;
 using Step = Course::Step;
+
+namespace {
+
+// These bound the work of a search for a detour. A try costs about its hosts times its guests.
+constexpr size_t kMostTries = 400;
+constexpr size_t kMostWork = 1'000'000;
+constexpr size_t kLongestDetour = 6;
+
+std::optional<Step> move_any_guest(Layout& layout, Index job, std::mt19937_64& dice) {
+  const Packing packing(layout);
+  const size_t first_guest = dice() >> 1;
+  const size_t first_host = dice() >> 1;
+  for (size_t guests = 0; guests < layout.guests.size(); ++guests) {
+    Guest& guest = layout.guests[(first_guest + guests) % layout.guests.size()];
+    if (guest.is_sick || !layout.hosts[guest.host].open) continue;
+    for (size_t hosts = 0; hosts < layout.hosts.size(); ++hosts) {
+      const Index index = (first_host + hosts) % layout.hosts.size();
+      const Layout::Host& host = layout.hosts[index];
+      if (host.open && host.steady && !host.suspect && !layout.is_last_resort(job, host) &&
+          packing.fits(guest, index) && packing.suits(guest, index, Packing::Reach::kUnpatched)) {
+        carry(layout, guest, index);
+        return Step{Step::kMove, index, guest.id, /*steps_aside=*/true};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 std::optional<Course> chart_course(Layout at_rest, Index job) {
   const auto rest = std::ranges::stable_partition(at_rest.guests, [&](const Guest& guest) {
@@ -31,6 +62,29 @@ std::optional<Course> chart_course(Layout at_rest, Index job) {
     const Rehearsal::Move& move = rehearsal.moves[done];
     course.steps.push_back({Step::kMove, move.destination, ids[move.guest], move.steps_aside});
   }
+}
+
+std::optional<Course> find_detour(const Layout& at_rest, Index job) {
+  const size_t size = 1 + at_rest.hosts.size() * at_rest.guests.size();
+  const size_t tries = std::clamp<size_t>(kMostWork / size, 1, kMostTries);
+  std::mt19937_64 dice(size);
+  for (size_t tried = 0; tried < tries; ++tried) {
+    Layout layout = at_rest;
+    // A course has an end, so this can't push a guest to and fro for ever.
+    for (Guest& guest : layout.guests) guest.may_step_aside = !guest.is_sick;
+    std::vector<Step> detour;
+    while (detour.size() * tries < tried * kLongestDetour) {
+      const std::optional<Step> step = move_any_guest(layout, job, dice);
+      if (!step) break;
+      detour.push_back(*step);
+    }
+    if (tried > 0 && detour.empty()) break;
+    if (std::optional<Course> course = chart_course(std::move(layout), job)) {
+      course->steps.insert(course->steps.begin(), detour.begin(), detour.end());
+      return course;
+    }
+  }
+  return std::nullopt;
 }
 
 void add_starts(Layout& at_rest, const Layout& layout, const Moves& moves, bool make_room) {
@@ -67,16 +121,17 @@ Wave follow_with_hosts(Course& course, const Layout& layout, Index job) {
 
 // The steps that are named together may start in any order, so none counts on another's room, and
 // only one changes a spread.
-std::vector<Index> follow_with_guests(const Course& course, Layout& layout,
+std::vector<Index> follow_with_guests(const Course& course, Layout& layout, Index job,
                                       std::span<const Guest> bystanders) {
-  for (Guest& guest : layout.guests) guest.awaits_its_step = true;
+  for (Guest& guest : layout.guests) guest.awaits_its_step = guest.job == job;
   layout.guests.reserve(layout.guests.size() + bystanders.size());  // a Packing points to them
   Packing packing(layout);
   std::vector<Index> joined;
   std::vector<Label> labels;
   for (const Step& step : course.steps) {
     if (step.kind != Step::kMove || !layout.hosts[step.host].open) break;
-    auto guest = std::ranges::find(layout.guests, step.guest, &Guest::id);
+    auto guest = std::ranges::find_if(
+        layout.guests, [&](const Guest& one) { return one.id == step.guest && one.job == job; });
     if (guest == layout.guests.end()) {
       const auto bystander = std::ranges::find(bystanders, step.guest, &Guest::id);
       if (bystander == bystanders.end() || packing.mark() > 0) break;

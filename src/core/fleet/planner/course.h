@@ -28,6 +28,8 @@ struct Course {
 
 // `at_rest` is the cell as it will be when its moves have ended, and has all of its guests.
 std::optional<Course> chart_course(Layout at_rest, Index job);
+// For a job that has no course: tries a few moves at random, and a course from there.
+std::optional<Course> find_detour(const Layout& at_rest, Index job);
 // Adds to such a layout the moves that are to start in `layout`.
 void add_starts(Layout& at_rest, const Layout& layout, const Moves& moves, bool make_room);
 
@@ -35,7 +37,7 @@ void add_starts(Layout& at_rest, const Layout& layout, const Moves& moves, bool 
 Wave follow_with_hosts(Course& course, const Layout& layout, Index job);
 // Gives destinations to the guests of its next steps, and holds back the others. Returns those
 // `bystanders` that have joined the end of the layout's guests.
-std::vector<Index> follow_with_guests(const Course& course, Layout& layout,
+std::vector<Index> follow_with_guests(const Course& course, Layout& layout, Index job,
                                       std::span<const Layout::Guest> bystanders);
 // Strikes out the step that this move takes, and returns it; nothing, if it leaves the course.
 std::optional<Course::Step> take_step(Course& course, const Layout::Guest& guest,

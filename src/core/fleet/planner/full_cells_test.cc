@@ -11,16 +11,18 @@ namespace {
 constexpr uint32_t kUnitMib = 64;
 constexpr uint32_t kHostUnits = 16;
 
+enum class Scene { kCalm, kElections, kPauses, kOtherJob, kLarge };
+
 class FullCell {
  public:
-  explicit FullCell(uint64_t seed)
-      : dice_(seed), rig_(one_of({2, 3}), 2, kHostUnits * kUnitMib, {}, seed) {
-    api::Rules rules;
+  FullCell(uint64_t seed, Scene scene)
+      : scene_(scene), dice_(seed), rig_(one_of({2, 3}), 2, kHostUnits * kUnitMib, {}, seed) {
+    if (scene == Scene::kLarge) rig_.settings().most_to_look_ahead = 0;
     google::protobuf::TextFormat::ParseFromString(
         R"(policies { name: 'db' selector: 'tier=db' keep_spread: true }
            policies { name: 'prod' selector: 'tier=prod' never_canary: true })",
-        &rules);
-    rig_.cell->set_rules(rules);
+        &rules_);
+    scene == Scene::kLarge ? elect() : rig_.cell->set_rules(rules_);
     for (auto& [name, host] : rig_.hosts.hosts) {
       host.self.add_labels(one_of({"disk=ssd", "disk=ssd", "disk=hdd"}));
       host.self.add_labels(dice_() % 4 == 0 ? "hardware=b" : "hardware=a");
@@ -54,7 +56,16 @@ class FullCell {
     }
     rig_.events.clear();
     rig_.submit(request);
-    if (rig_.finish().state() == api::Job::completed) return "";
+    if (scene_ == Scene::kOtherJob && !guests_.empty()) {
+      rig_.submit("kind: migrate not_before: 1e12 vm: '" + guests_.front() + "'", "other");
+    }
+    const auto has_ended = [&] { return rig_.job().ended_at() > 0; };
+    for (const Time end = rig_.now + 50s * names_.size() * (scene_ == Scene::kCalm ? 1 : 3);
+         rig_.now < end;) {
+      if (rig_.run_until(has_ended, Rig::kStep * (1 + dice_() % one_of({20, 200, 600})))) break;
+      disturb();
+    }
+    if (rig_.job().state() == api::Job::completed) return "";
     for (const api::Event& event : rig_.events) {
       if (event.state() == "queued" || event.state() == "draining" || event.kind() == "job") {
         story_ += "\n" + event.message();
@@ -67,6 +78,19 @@ class FullCell {
   template <typename Value>
   Value one_of(std::initializer_list<Value> values) {
     return values.begin()[dice_() % values.size()];
+  }
+
+  void elect() {
+    rig_.elect();
+    rig_.cell->set_rules(rules_);
+  }
+
+  void disturb() {
+    if (scene_ == Scene::kElections) elect();
+    if (scene_ != Scene::kPauses) return;
+    rig_.command("pause_job: 'job'");
+    rig_.run(1s);
+    rig_.command("resume_job: 'job'");
   }
 
   void fill(size_t spare_units) {
@@ -91,23 +115,30 @@ class FullCell {
     rig_.run(2s);
   }
 
+  const Scene scene_;
   std::mt19937_64 dice_;
   Rig rig_;
+  api::Rules rules_;
   std::vector<std::string> names_;
   std::vector<std::string> guests_;
   std::string story_;
 };
 
-TEST(FullCells, AJobWhoseRehearsalFitsCompletes) {
-  // With --gtest_repeat, each run takes the next seeds.
-  constexpr uint64_t kSeeds = 200;
-  static uint64_t runs = 0;
-  const uint64_t first = kSeeds * runs++;
-  for (uint64_t seed = first; seed < first + kSeeds; ++seed) {
-    const std::string story = FullCell(seed).run_job();
+// With --gtest_repeat, each run takes the next seeds.
+void run_jobs(Scene scene, uint64_t seeds) {
+  static std::map<Scene, uint64_t> runs;
+  const uint64_t first = seeds * runs[scene]++;
+  for (uint64_t seed = first; seed < first + seeds; ++seed) {
+    const std::string story = FullCell(seed, scene).run_job();
     EXPECT_TRUE(story.empty()) << "seed " << seed << ": " << story;
   }
 }
+
+TEST(FullCells, AJobWhoseRehearsalFitsCompletes) { run_jobs(Scene::kCalm, 200); }
+TEST(FullCells, ItDoesSoThroughElections) { run_jobs(Scene::kElections, 200); }
+TEST(FullCells, ItDoesSoThroughPauses) { run_jobs(Scene::kPauses, 200); }
+TEST(FullCells, ItDoesSoBesideAnotherJob) { run_jobs(Scene::kOtherJob, 200); }
+TEST(FullCells, ItDoesSoInACellTooLargeToRehearseEachStep) { run_jobs(Scene::kLarge, 200); }
 
 }  // namespace
 }  // namespace ferry::fleet::testing::full_cells
