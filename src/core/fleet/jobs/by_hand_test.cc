@@ -55,6 +55,36 @@ TEST_F(ByHand, ALevelThatChangesBeforeAHostsTurnIsNoPatch) {
   EXPECT_FALSE(rig.host("r0h0").patched());
 }
 
+TEST_F(ByHand, AHostThatIsFoundPatchedTakesTheCanarysPlaceAtOnce) {
+  rig.reboots_safe_hosts = false;
+  rig.create("db", "r0h0", 16);
+  rig.create("web", "r0h1", 32);
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 1 soak_s: 100");
+  rig.await("db", wire::GuestReport::FROZEN);
+  rig.command("pause_job: 'job'");
+  rig.run(5s);
+  ASSERT_EQ(rig.host("r0h0").state(), api::draining);
+  rig.depose();
+  rig.hosts["r0h1"].self.set_patch_level("new");
+  rig.store.at("job/job").mutable_job()->mutable_view()->set_state(api::Job::running);
+  rig.elect();
+  rig.run(20s);
+  EXPECT_FALSE(rig.host("r0h0").safe_to_reboot());
+}
+
+// A flash that fails and falls back looks just the same.
+TEST_F(ByHand, OneThatOnlyLosesPowerFailsAndCanBeRetried) {
+  roll();
+  rig.hosts.power_off(host);
+  rig.hosts.power_on(host);
+  rig.run(5s);
+  EXPECT_THAT(rig.job().reason(), ::testing::HasSubstr("it came back at level ''"));
+  rig.reboots_safe_hosts = true;
+  rig.command("retry_host: 'r0h0'");
+  rig.command("resume_job: 'job'");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+}
+
 TEST_F(ByHand, ARestoredRollFailsNoHostWhileItWaitsToBeResumed) {
   roll();
   rig.depose();

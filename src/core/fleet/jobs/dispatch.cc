@@ -407,6 +407,7 @@ class Survey {
     layout.hosts.back().gave_way = job && has_given_way(*job, host);
     layout.hosts.back().blocked = !host.status->blocker.empty();
     layout.hosts.back().put_off = job && !joins && is_put_off(model_, *job, host);
+    layout.hosts.back().goes_last = job && job->watch.witnesses.contains(&host);
     layout.hosts.back().under_test = job && !proposed && is_under_test(*job, host);
     layout.hosts.back().is_slow_source = is_slow_source(host);
     layout.hosts.back().best_mbit = to_mbit(host.watch.best_rate);

@@ -9,6 +9,7 @@
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/notices.h"
+#include "core/fleet/jobs/patching.h"
 #include "core/fleet/jobs/places.h"
 #include "core/fleet/jobs/put_off.h"
 #include "core/fleet/jobs/soak.h"
@@ -386,6 +387,7 @@ void guard(Model& model, const Job& job) {
                           option, had_it ? "an earlier one had" : "another controller has");
     }
     hold(model, job, doubt.empty() ? why_it_cannot_move(model, job) : doubt);
+    for (const Host* host : job.status->hosts) note_if_patched(model, job, *host);
     allow_hosts(model, job);
     mark_untried_patches(model, job);
     job.watch.width = width_of(model, job);

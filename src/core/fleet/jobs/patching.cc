@@ -6,6 +6,7 @@
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/put_off.h"
+#include "core/fleet/jobs/rack_outages.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/patch_end.h"
 
@@ -71,19 +72,14 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
   const wire::Report& report = *host.report;
   const Phase::Phase phase = host.phase();
   if (!has_failed(host)) {
-    const bool is_closed = phase != Phase::WAITING || is_in_forgotten_patch(host);
-    if (is_found_patched(model, job, host, is_closed)) {
-      return transition(model, host, is_closed ? Turn::kFoundInPatch : Turn::kFoundPatched);
-    }
     // A forgotten roll's canary goes first, so that no second host gets an untried patch.
-    if (phase == Phase::WAITING && is_closed && has_untried_patch(host) && is_empty(host) &&
-        job.may_start_moves()) {
+    if (phase == Phase::WAITING && is_in_forgotten_patch(host) && has_untried_patch(host) &&
+        is_empty(host) && job.may_start_moves()) {
       return transition(model, host, Turn::kBegin);
     }
     // It still has the old firmware, so a rescue needs its room.
     if (phase == Phase::EMPTYING && has_halted_for_harm(job)) return give_back(model, host);
-    if (phase == Phase::EMPTYING && job.watch.witnesses.contains(&host))
-      return give_back(model, host);
+    if (phase == Phase::EMPTYING && waits_as_witness(job, host)) return give_back(model, host);
   }
   if (step_back_if_blocked(model, host) || step_back_if_vetoed(model, host) ||
       step_back_if_guests_hang(model, host))
@@ -265,6 +261,17 @@ bool counts_as_down(const Model& model, const Job& job, const Host& host) {
   if (may_be_down_unrecorded(model, job, host)) return true;
   return job.is(Request::rolling) && host.phase() != Phase::DONE &&
          model.locked_hosts.contains(host.name());
+}
+
+void note_if_patched(Model& model, const Job& job, const Host& host) {
+  if (host.phase() > Phase::LATCHING || !host.status->reachable ||
+      host.status->recorded.quarantined || has_failed(host)) {
+    return;
+  }
+  const bool is_closed = host.phase() != Phase::WAITING || is_in_forgotten_patch(host);
+  if (is_found_patched(model, job, host, is_closed)) {
+    transition(model, host, is_closed ? Turn::kFoundInPatch : Turn::kFoundPatched);
+  }
 }
 
 void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& down) {

@@ -24,4 +24,8 @@ bool may_be_down_unrecorded(const Model& model, const Job& job, const Host& host
 // Its command has got the host's lock, and is about to run.
 void note_patch_began(Model& model, const Host& host);
 
+// For a host that has the patch though this roll did not give it. Call it before counting the
+// unproven hosts, since it may be one.
+void note_if_patched(Model& model, const Job& job, const Host& host);
+
 }  // namespace ferry::fleet

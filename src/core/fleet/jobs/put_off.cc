@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/rack_outages.h"
 #include "core/fleet/jobs/unmovable.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/views.h"
@@ -41,7 +42,7 @@ bool hangs(const Vm* vm) {
 bool is_put_off(const Model& model, const Job& job, const Host& host) {
   return waits_for_its_guest(model, host) ||
          (host.phase() == Phase::WAITING &&
-          (job.watch.racks_set_aside.contains(host.rack()) || job.watch.witnesses.contains(&host)));
+          (job.watch.racks_set_aside.contains(host.rack()) || waits_as_witness(job, host)));
 }
 
 void count_veto(const Model& model, const EndedMove& move) {
@@ -102,7 +103,9 @@ std::string describe_put_off(const Model& model, const Job& job) {
   }
   std::set<std::string> racks = job.watch.racks_set_aside;
   racks.insert(job.watch.silent_racks.begin(), job.watch.silent_racks.end());
-  for (const Host* witness : job.watch.witnesses) racks.insert(witness->rack());
+  for (const auto& [witness, waits] : job.watch.witnesses) {
+    if (waits) racks.insert(witness->rack());
+  }
   std::vector<std::string> parts{describe_awaited_guests(model, job)};
   if (!vetoed.empty()) {
     parts.push_back(fmt::format("it has put off {}, where the before-move command refuses a guest",

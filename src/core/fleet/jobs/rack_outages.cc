@@ -215,26 +215,28 @@ void weigh_rack_silences(Model& model, const Job& job, const Host& host, Duratio
 
 void keep_witnesses(const Model& model, const Job& job, Duration patience) {
   job.watch.witnesses.clear();
-  std::map<std::string_view, const Host*> flapping;
+  std::map<std::string_view, const Host*> racks;
+  std::set<std::string_view> flapping;
   for (const Host* host : job.status->hosts) {
-    const Duration next_is_due = std::min(2 * host->watch.rack_heard_for, patience);
-    if (host->watch.last_rack_silence > model.awake() - next_is_due)
-      flapping.try_emplace(host->rack());
+    const std::optional<Time>& last = host->watch.last_rack_silence;
+    if (last <= model.awake() - patience) continue;
+    racks.try_emplace(host->rack());
+    if (last > model.awake() - 2 * host->watch.rack_heard_for) flapping.insert(host->rack());
   }
-  if (flapping.empty() || !has_limit(job)) return;
+  if (racks.empty() || !has_limit(job)) return;
   const auto cost = [&](const Host& host) {
     return std::pair(host.status->job == &job && host.phase() != Phase::FAILED, host.phase());
   };
   for (const auto& [name, host] : model.hosts()) {
-    const auto rack = flapping.find(host.rack());
-    if (rack == flapping.end() || !is_untouched(job, host) || host.phase() == Phase::LATCHING ||
+    const auto rack = racks.find(host.rack());
+    if (rack == racks.end() || !is_untouched(job, host) || host.phase() == Phase::LATCHING ||
         host.status->dead() || host.status->retired || host.report->safe_to_reboot()) {
       continue;
     }
     if (!rack->second || cost(host) < cost(*rack->second)) rack->second = &host;
   }
-  for (const auto& [rack, witness] : flapping) {
-    if (witness && cost(*witness).first) job.watch.witnesses.insert(witness);
+  for (const auto& [rack, witness] : racks) {
+    if (witness && cost(*witness).first) job.watch.witnesses[witness] = flapping.contains(rack);
   }
 }
 

@@ -35,8 +35,12 @@ void record_unpatched_silences(Model& model, const Job& job);
 // have stopped for as long.
 void weigh_rack_silences(Model& model, const Job& job, const Host& host, Duration patience);
 
-// Finds one host in each rack that flaps, which is to stay unpatched until the rack has been heard
-// for twice as long as between its last two outages, or for `patience`.
+// Finds one unpatched host in each rack that has had an outage within `patience`. The roll takes
+// it after the others. After a second outage it also waits, until the rack has been heard for twice
+// as long as between the two.
 void keep_witnesses(const Model& model, const Job& job, Duration patience);
+inline bool waits_as_witness(const Job& job, const Host& host) {
+  return job.watch.witnesses.contains(&host) && job.watch.witnesses.at(&host);
+}
 
 }  // namespace ferry::fleet

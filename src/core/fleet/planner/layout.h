@@ -82,6 +82,7 @@ struct Layout {
     bool kept_closed = false;     // no roll opens it, even once it is patched
     bool blocked = false;         // it may have VMs that Ferry can't move, so no roll begins on it
     bool put_off = false;         // its roll does not begin on it for now, and waits for that
+    bool goes_last = false;       // in its roll, if another host can go
     wire::NodeRoom nodes;         // less what is on its way here
     bool under_test = false;      // it may send though its job is held (jobs/speed.h)
     bool is_slow_source = false;  // as such a test has shown

@@ -199,8 +199,8 @@ class WavePlanner {
   auto rank(Index host) const {
     const Index rack = layout_.hosts[host].rack;
     const bool closed_canary = layout_.hosts[host].would_be_canary && !layout_.hosts[host].open;
-    return std::tuple(closed_canary, would_be_empty_canary(host), load_[host] > 0,
-                      -head_start(host), load_[host] > packing_.patched_room(rack),
+    return std::tuple(closed_canary, would_be_empty_canary(host), layout_.hosts[host].goes_last,
+                      load_[host] > 0, -head_start(host), load_[host] > packing_.patched_room(rack),
                       rack_sending_[rack], begun_ < first_wave() ? rack_begun_[rack] : 0,
                       load_[host]);
   }
