@@ -39,6 +39,7 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - `ferry plan` and a dry run disagreed for about 3 s after a silent host had returned.
 
 ## Settled
+- In a roll by hand, a host that loses power while it is offered does fail, as "it came back at level", and a retry finishes the roll: `ByHand.OneThatOnlyLosesPowerFailsAndCanBeRetried`. That stays. A flash that fails and falls back gives the same reports, and Ferry can't see whether the operator began one.
 - A restored roll does not fail a host for a planned reboot if it first hears that host after the resume: `restored_roll_blames_a_planned_reboot late` passed with no change to the code.
 - By reading, a silent libvirtd does not hide from a restored roll that a host has been called safe, since the observer puts the withheld word back.
 - Opposite orders in two cells, and the half-written decision of a merged cell, were both real: [the index of bugs](bugs/README.md) has them.
@@ -52,11 +53,11 @@ These were read in the code, or seen in passing. None has been followed up, and 
 *2027-01-09*. None of these has a case in the suite.
 - `card_slows_after_a_fast_move` failed once under load. `ccd7bcb` may have cured it. It has since passed 10 runs of 10, at a load of 70 to 140.
 - An agent that goes back to 0.4.0 and forward again may keep stale residents, and report false deaths.
-- A guest that hangs on an unpatched host may keep a roll of width one on that host for ever.
 - A guest has one record of stepping aside, so two jobs may each move it aside twice.
 - In a roll by hand, a host that loses power while it waits for its operator may be blamed on a patch that it never had.
 - An election can lose [a canary's slow moves, or a job's way through a full cell](what-an-election-forgets.md).
 - A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder. By the code that costs one pause, since it dials again as a split guest, and then displaces any move that only asks.
+- A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder.
 - A destination whose data disk hangs takes no real VM that has a definition.
 - An abort after the Load may leave a qcow2's bitmaps marked as in use.
 - A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder.

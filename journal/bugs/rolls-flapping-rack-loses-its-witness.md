@@ -1,11 +1,13 @@
-# rolls-flapping-rack-loses-its-witness: a roll patches all of a flapping rack, and then halts for its flaps
+# rolls-flapping-rack-loses-its-witness: a roll patched all of a flapping rack, and then halted for its flaps
 
-**Open.** Found by a model, with a new unit test. It has not been shown on real processes.
+**Fixed.** Found by a model, with a new unit test.
 
 **How it showed.** A switch was down for 5 s in every 25. The roll patched the rack's three hosts between the outages, and later failed all three as silent.
 
-**Cause.** Only an unpatched host shows that an outage is not the patch's doing. A rack is set aside only once it has flapped for five minutes, and its last such host may be gone by then.
+**Cause.** Only an unpatched host shows that an outage is not the patch's doing. A rack is set aside only once it has flapped for five minutes, and its last such host could be gone by then.
 
-**A likely fix.** Begin no rack's last unpatched host soon after its second outage. One outage must not be enough, or each reboot of a switch would cost a roll five minutes. No fix was tried.
+**Fix.** After one outage, the roll takes one host of the rack after all others that can go. After a second, that host waits until the rack has been heard for twice as long as between the two. The second rule alone did not pass the test.
 
-**Test.** `SilentRacks.OneThatFlapsKeepsAHostThatShowsThePatchIsNotToBlame` is an expected failure.
+**Cost.** A roll ends up to five minutes after its last flap. If a rack's last host is patched before its second outage, the roll still halts.
+
+**Test.** `SilentRacks.OneThatFlapsKeepsAHostThatShowsThePatchIsNotToBlame`.

@@ -21,7 +21,7 @@ def check():
     pilot = fleet.outcome(fleet.roll(["r0h0"], soak_s=0), 60)
     assert pilot["state"] == ("completed" if FORM == "silent" else "halted"), pilot
     roll = fleet.roll(["r1h0"], not_before=4e9)
-    fleet.hosts["r0h0"].power_off()
+    fleet.hosts["r0h0"].crash()
     is_held = lambda: "same patch" in fleet.get(roll).get("held", "")
     until(is_held, "the hold", 30)
 

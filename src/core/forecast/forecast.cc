@@ -195,6 +195,10 @@ Result<Forecast> predict(Inventory inventory, const OnProgress& on_progress) {
   Result<Forecast> forecast = simulate(inventory, on_progress);
   if (!forecast) return forecast;
   forecast->set_obstacle(find_obstacle(inventory));
+  if (std::ranges::any_of(inventory.vms(), &api::Vm::has_machine)) {
+    forecast->set_caveat(
+        "This counts no room on NUMA nodes or in pools of huge pages. A dry run does.");
+  }
   if (forecast->fits()) {
     forecast->set_fits(forecast->obstacle().empty());
     return forecast;

@@ -13,6 +13,24 @@ Result<Forecast> predict_text(const std::string& text) {
   return predict(inventory);
 }
 
+TEST(Forecast, SaysThatItCountsNoNumaNodesIfThereAreRealVms) {
+  Inventory inventory;
+  inventory.set_host_link_mbit(1000);
+  for (const char* name : {"a", "b"}) {
+    api::Host& host = *inventory.add_hosts();
+    host.set_id(name);
+    host.set_rack("r");
+    host.set_memory_mib(1024);
+  }
+  api::Vm& vm = *inventory.add_vms();
+  vm.set_id("vm");
+  vm.set_host("a");
+  vm.set_memory_mib(64);
+  EXPECT_EQ(predict(inventory)->caveat(), "");
+  vm.mutable_machine();
+  EXPECT_NE(predict(inventory)->caveat().find("NUMA"), std::string::npos);
+}
+
 TEST(Forecast, AgreesWithArithmeticOnTwoHosts) {
   // Patch the empty host, move 10^10 bytes at 10^8 a second, patch the other.
   const Forecast forecast = predict_text(R"(
