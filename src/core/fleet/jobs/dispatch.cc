@@ -206,12 +206,9 @@ class Survey {
     std::set<const Vm*> taken = migrants_;
     for (Index index = 0; index < guests.size(); ++index) {
       if (layout.is_due(layout.guests[index])) taken.insert(guests[index]);
-      // One that this job has moved does not wait for a move that is booked for later.
-      const Index other = layout.guests[index].job;
-      if (migrants_.contains(guests[index]) && layout.jobs[other].paused &&
-          in_job(*guests[index], jobs[job]->id)) {
+      // A move that is booked for later does not pin its guest.
+      if (migrants_.contains(guests[index]) && jobs[layout.guests[index].job]->watch.too_early)
         taken.erase(guests[index]);
-      }
     }
     for (Index index = 0; index < hosts.size(); ++index) {
       const Layout::Host& host = layout.hosts[index];

@@ -77,7 +77,8 @@ bool has_no_step_left(const Model& model, const Job& job) {
   const auto is_just_back = [](const auto& entry) {
     return entry.second.status->takes_guests && !entry.second.status->steady;
   };
-  return model.totals->in_flight.empty() && std::ranges::none_of(model.hosts(), is_just_back) &&
+  return model.totals->in_flight.empty() && model.unix_time() >= job.notices_end_at &&
+         std::ranges::none_of(model.hosts(), is_just_back) &&
          (!job.stuck || model.now() - job.stuck->steady_since < 1s);
 }
 

@@ -217,10 +217,12 @@ void keep_witnesses(const Model& model, const Job& job, Duration patience) {
   job.watch.witnesses.clear();
   std::map<std::string_view, const Host*> racks;
   std::set<std::string_view> flapping;
+  std::map<std::string_view, Time> silent_at;
   for (const Host* host : job.status->hosts) {
     const std::optional<Time>& last = host->watch.last_rack_silence;
-    if (last <= model.awake() - patience) continue;
+    if (!last || last <= model.awake() - patience) continue;
     racks.try_emplace(host->rack());
+    silent_at[host->rack()] = std::max(silent_at[host->rack()], *last);
     if (last > model.awake() - 2 * host->watch.rack_heard_for) flapping.insert(host->rack());
   }
   if (racks.empty() || !has_limit(job)) return;
@@ -235,8 +237,12 @@ void keep_witnesses(const Model& model, const Job& job, Duration patience) {
     }
     if (!rack->second || cost(host) < cost(*rack->second)) rack->second = &host;
   }
+  const bool any_waits = std::ranges::count(job.status->hosts, Phase::WAITING, &Host::phase) > 0;
   for (const auto& [rack, witness] : racks) {
-    if (witness && cost(*witness).first) job.watch.witnesses[witness] = flapping.contains(rack);
+    if (!witness || !cost(*witness).first) continue;
+    const bool gives_up_turn = any_waits && witness->phase() == Phase::EMPTYING &&
+                               witness->visit().since < silent_at[rack];
+    job.watch.witnesses[witness] = flapping.contains(rack) || gives_up_turn;
   }
 }
 

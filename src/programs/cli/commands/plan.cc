@@ -31,7 +31,8 @@ std::string forecast_verdict(const forecast::Forecast& forecast,
                              const forecast::Inventory& inventory) {
   const double window_hours = inventory.window_hours();
   if (forecast.fits()) {
-    return (window_hours > 0 ? fmt::format("It fits in {:g} hours.", window_hours) : "It fits.") + (forecast.caveat().empty() ? "" : " " + forecast.caveat());
+    return (window_hours > 0 ? fmt::format("It fits in {:g} hours.", window_hours) : "It fits.") +
+           (forecast.caveat().empty() ? "" : " " + forecast.caveat());
   }
   const std::string spares = counted(forecast.spare_hosts_needed(), "spare host") + " in each cell";
   if (!forecast.obstacle().empty()) {
