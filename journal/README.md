@@ -152,6 +152,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [fresh-debian](fresh-debian.md) | 0.2 on a bare Debian 12 with two cores, and its package under systemd |
 | [changes-of-0.3](changes-of-0.3.md) | every change of that release, with each new field |
 | [drafts-of-0.3](drafts-of-0.3.md) | the commits that the journal names, but that are not in this history |
+| [what-an-election-forgets](what-an-election-forgets.md) | what a roll loses with its leader, and why that is safe |
 | [bugs](bugs/README.md) | one file for each bug that was found in 0.2 or since: fixed or open |
 | [bugs-found](bugs-found.md) | earlier bugs, by cause: how it was found, its fix and its test |
 | [replaced-checks](replaced-checks.md) | tests that were themselves wrong, and the reviews of what replaced them |

@@ -4,6 +4,7 @@
 #include "core/fleet/jobs/put_off.h"
 #include "core/fleet/jobs/steps_aside.h"
 #include "core/fleet/status/job_views.h"
+#include "core/fleet/status/views.h"
 
 namespace ferry::fleet {
 namespace {
@@ -27,6 +28,14 @@ bool is_calm(const Model& model, const Job& job) {
          std::ranges::none_of(model.totals->troubled, cannot_leave) &&
          std::ranges::none_of(model.hosts(), is_troubled) &&
          std::ranges::none_of(model.vms(), has_failed);
+}
+
+// Its operator has then said what is to become of guests that don't fit.
+bool may_never_have_fitted(const Model& model, const Job& job) {
+  const auto has_policy = [](const Vm* vm) {
+    return vm->treatment->policy.if_unmovable() != api::Rules::Policy::fail;
+  };
+  return std::ranges::any_of(waiting_guests(model, job), has_policy);
 }
 
 bool follow(Model& model, const Job& job, std::optional<Course> fresh) {
@@ -84,7 +93,8 @@ bool has_no_step_left(const Model& model, const Job& job) {
 
 bool turn_to_course(Model& model, const Job& job, Index index, const Layout& at_rest) {
   if (follow(model, job, chart_course(at_rest, index))) return true;
-  return std::exchange(job.watch.searched_at, job.watch.done) != job.watch.done &&
+  return !may_never_have_fitted(model, job) &&
+         std::exchange(job.watch.searched_at, job.watch.done) != job.watch.done &&
          follow(model, job, find_detour(at_rest, index));
 }
 

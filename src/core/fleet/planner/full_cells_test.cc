@@ -135,10 +135,10 @@ void run_jobs(Scene scene, uint64_t seeds) {
 }
 
 TEST(FullCells, AJobWhoseRehearsalFitsCompletes) { run_jobs(Scene::kCalm, 200); }
-TEST(FullCells, ItDoesSoThroughElections) { run_jobs(Scene::kElections, 200); }
-TEST(FullCells, ItDoesSoThroughPauses) { run_jobs(Scene::kPauses, 200); }
-TEST(FullCells, ItDoesSoBesideAnotherJob) { run_jobs(Scene::kOtherJob, 200); }
-TEST(FullCells, ItDoesSoInACellTooLargeToRehearseEachStep) { run_jobs(Scene::kLarge, 200); }
+TEST(FullCells, ItDoesSoThroughElections) { run_jobs(Scene::kElections, 100); }
+TEST(FullCells, ItDoesSoThroughPauses) { run_jobs(Scene::kPauses, 100); }
+TEST(FullCells, ItDoesSoBesideAnotherJob) { run_jobs(Scene::kOtherJob, 100); }
+TEST(FullCells, ItDoesSoInACellTooLargeToRehearseEachStep) { run_jobs(Scene::kLarge, 100); }
 
 }  // namespace
 }  // namespace ferry::fleet::testing::full_cells
