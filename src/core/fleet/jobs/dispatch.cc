@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <deque>
 #include <numeric>
 #include <unordered_map>
 
@@ -232,8 +233,9 @@ class Survey {
     return true;
   }
 
-  // Returns whether a move that is to show the host's speed is under way, or planned.
-  bool find_speed_test(Index job, const Host& host) {
+  // Returns whether a move that is to show the host's speed is under way, or planned. With
+  // `only_looks` it is left to the next plan, since this step's soaks did not count on it.
+  bool find_speed_test(Index job, const Host& host, bool only_looks) {
     // What fits there is known only once it is at rest.
     const auto has_left = [](const auto& image) { return image.state() == image.FROZEN; };
     if (!host.status->steady || !host.migrations->empty() ||
@@ -254,6 +256,10 @@ class Survey {
       if (in_job(*others.vms[index], jobs[job]->id)) all.push_back(&others.guests[index]);
     }
     const auto is_peer = [&](Index other) { return can_show_speed_of(host, *hosts[other]); };
+    std::deque<Layout::Guest> copies;
+    for (Layout::Guest*& guest : all) {
+      if (only_looks) guest = &copies.emplace_back(*guest);
+    }
     const Layout::Guest* chosen = plan_speed_test(layout, host.index_in_plan, all, is_peer);
     for (Index index = 0; index < others.guests.size(); ++index) {
       if (chosen != &others.guests[index]) continue;
@@ -615,11 +621,11 @@ Wave turn_hosts(Model& model, Survey& survey, Index job, bool looks_ahead) {
 void time_soaking_hosts(const Model& model, Survey& survey, Index index) {
   const Job& job = *survey.jobs[index];
   for (const Host* host : job.status->hosts) {
-    host->watch.cannot_be_timed = false;
+    const bool could_not = std::exchange(host->watch.cannot_be_timed, false);
     if (!awaits_speed_test(job, *host) || !host->status->reachable) continue;
     host->watch.cannot_be_timed =
         is_speed_hidden(job, *host)
-            ? !survey.find_speed_test(index, *host)
+            ? !survey.find_speed_test(index, *host, /*only_looks=*/could_not)
             : !find_yardstick(model, job, *host, survey.layout, index, survey.hosts);
   }
 }

@@ -32,6 +32,11 @@ bool may_gain_guests(const Model& model, const Job& job) {
   const auto is_to_be_emptied = [&](const Host* host) {
     return host->status->job == &job && host->phase() <= Phase::LATCHING;
   };
+  const auto is_to_be_timed = [&](const Host* host) {
+    return host->status->reachable && awaits_speed_test(job, *host);
+  };
+  if (job.may_start_unless_held() && std::ranges::any_of(job.status->hosts, is_to_be_timed))
+    return true;
   return std::ranges::any_of(model.totals->in_flight, [&](const Migration* move) {
     return model.job_of(*move) == &job || is_to_be_emptied(move->source) ||
            is_to_be_emptied(move->destination);

@@ -288,8 +288,8 @@ void note_timing(Model& model, const EndedMove& move) {
   const Host& host = *move.destination;
   if (!host.is_soaking() || !has_yet_to_show_speed(host)) return;
   const uint64_t untimed = host.findings().untimed_pages;
-  if (!move.unwatched_for || *move.unwatched_for > kRateIsStale) {
-    // A test that goes unwatched too need only be repeated.
+  // A leader that can never watch must not move guests to and fro for ever.
+  if (!move.unwatched_for || (untimed == 0 && *move.unwatched_for > model.settings.quiet_limit)) {
     model.edit(host).attempt.findings.untimed_pages = std::max(untimed, move.pages);
   } else if (untimed > 0 && can_show_speed_of(host, *move.source)) {
     model.edit(host).attempt.findings.untimed_pages = untimed - std::min(untimed, move.pages);
