@@ -3,14 +3,13 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (6)
+## Open (5)
 | | |
 | --- | --- |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
 | [libvirt-withheld-proof-ends-with-its-vm](libvirt-withheld-proof-ends-with-its-vm.md) | a VM that shuts down while its proof is withheld can't be enrolled again |
-| [rolls-flapping-rack-loses-its-witness](rolls-flapping-rack-loses-its-witness.md) | a roll patches all of a flapping rack, and then halts for its flaps |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 
 ## Partly fixed (5)
@@ -22,7 +21,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (641)
+## Fixed (648)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -513,6 +512,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-any-halt-keeps-a-hold](rolls-any-halt-keeps-a-hold.md) | a short silence closed every patched host of a roll whose window had closed |
 | [rolls-bad-patch-is-cleared-without-proof](rolls-bad-patch-is-cleared-without-proof.md) | a bad or untried patch was trusted again with no new evidence |
 | [rolls-booked-move-restarts-a-notice](rolls-booked-move-restarts-a-notice.md) | each hold of a roll started a guest's notice again |
+| [rolls-busy-cell-loses-its-course](rolls-busy-cell-loses-its-course.md) | a job that had passed its rehearsal failed half way in a busy cell |
 | [rolls-canary-is-discarded-as-its-guest-arrives](rolls-canary-is-discarded-as-its-guest-arrives.md) | a late report cost a canary its soak |
 | [rolls-canary-is-proven-by-a-suspended-vm](rolls-canary-is-proven-by-a-suspended-vm.md) | a VM that executed nothing proved a canary |
 | [rolls-canary-of-one-kind-loses-its-place](rolls-canary-of-one-kind-loses-its-place.md) | a second canary was patched if the hosts had kinds of hardware |
@@ -528,15 +528,21 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-firmware-that-silences-a-rack-reaches-two](rolls-firmware-that-silences-a-rack-reaches-two.md) | firmware that cut off its rack was given to a second rack |
 | [rolls-first-patch-outlasts-the-window](rolls-first-patch-outlasts-the-window.md) | a roll began its first patch just before its window closed |
 | [rolls-flapping-rack-is-not-set-aside](rolls-flapping-rack-is-not-set-aside.md) | a roll began hosts in a rack that was known to flap |
+| [rolls-flapping-rack-loses-its-witness](rolls-flapping-rack-loses-its-witness.md) | a roll patched all of a flapping rack, and then halted for its flaps |
+| [rolls-former-cell-holds-a-roll](rolls-former-cell-holds-a-roll.md) | a cell that had left the hosts file held rolls for ever |
+| [rolls-found-host-gives-a-second-canary](rolls-found-host-gives-a-second-canary.md) | a roll took a canary in the step in which it found another |
 | [rolls-guest-moves-to-and-fro](rolls-guest-moves-to-and-fro.md) | a roll moved one guest to and fro beside another roll's canary |
 | [rolls-halt-for-what-the-patch-did-not-do](rolls-halt-for-what-the-patch-did-not-do.md) | a planned reboot, or the last patch's harm, halted a sound roll |
 | [rolls-harm-holds-only-some-rolls](rolls-harm-holds-only-some-rolls.md) | a roll flashed on although its patch had done harm elsewhere |
+| [rolls-hidden-speed-passes-slow-firmware](rolls-hidden-speed-passes-slow-firmware.md) | slow firmware passed if nobody had timed its host |
+| [rolls-hung-guest-stops-a-narrow-roll](rolls-hung-guest-stops-a-narrow-roll.md) | one hung guest kept a roll of width one from all other hosts |
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
 | [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |
 | [rolls-job-gives-up-on-room-that-is-briefly-away](rolls-job-gives-up-on-room-that-is-briefly-away.md) | a job said "fits nowhere" of a cell that was not steady |
 | [rolls-move-and-roll-await-each-other](rolls-move-and-roll-await-each-other.md) | a roll and a move of a `never_canary` guest waited for each other |
 | [rolls-never-canary-guest-goes-to-a-canary](rolls-never-canary-guest-goes-to-a-canary.md) | a guest with `never_canary` was the first on an unproven patch |
 | [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
+| [rolls-old-loss-is-blamed-on-a-later-patch](rolls-old-loss-is-blamed-on-a-later-patch.md) | a guest that died before its host's patch halted a roll |
 | [rolls-one-proof-opens-every-cell](rolls-one-proof-opens-every-cell.md) | one proven host let a host of every cell be patched |
 | [rolls-other-moves-restart-an-empty-canarys-soak](rolls-other-moves-restart-an-empty-canarys-soak.md) | any move in the cell started an empty canary's soak again |
 | [rolls-passed-turn-keeps-its-places](rolls-passed-turn-keeps-its-places.md) | a cell that passed its turn kept the places that the next one needed |

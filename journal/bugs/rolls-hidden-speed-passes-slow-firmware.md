@@ -8,6 +8,8 @@
 
 **Fix.** A host's record counts the pages that came untimed. Until it has been quick, or has got as many from a sound source, its soak does not end. Any guest of the roll may come, or one of its own may leave and return. If its source can't be tested, the host sends a guest away. A quick departure only lifts the hold, since firmware may slow arrivals alone.
 
+A first draft moved guests to and fro for ever in the forecast, whose hosts seldom report. It also let an empty soak end in the step that began a test, by reading of 2 failures in 10,000 simulated runs.
+
 **Cost.** One or two more moves for such a host. If no host has room, the soak still ends, and the test waits for room until the roll is over. A slow source that is the last unpatched host still halts a small roll, since no guest may go to the patch in a hold.
 
 **Test.** `HiddenSpeed.*`, under fake time.
