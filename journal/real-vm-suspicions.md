@@ -71,3 +71,7 @@ Most were sorted by their error alone.
 ## Stock hosts
 Debian 13 ran the package of `4d1b1118`, on a busy machine. The steps up to `enrol` passed under AppArmor, with the keepers of the monitor and of the RAM. `enrol` was run in two parts, since its wait for a guess at a reboot was out of date.
 `evacuate` failed: its first move was aborted because the guest did not answer its agent in time, and not for the copied disk. The load is the likely cause. `qualify` and `nest` have not run.
+
+A second run on Debian 13 had the package of `d0e22d86`, at a load of 50 to 240. Four of the five tests of `qualify` passed, and the fifth's move was aborted because its stop timed out.
+`start`, `install` and `enrol` passed, by post-copy, after ten aborted moves. `evacuate` and `nest` failed before they had created a VM, since the store's calls kept timing out. The load is again the likely cause.
+So no VM has moved on a stock host since the fixes for bitmaps and for the keeper's lock.
