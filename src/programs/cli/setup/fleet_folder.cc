@@ -6,6 +6,8 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <boost/crc.hpp>
+#include <regex>
 #include <sstream>
 
 #include "base/clock.h"
@@ -89,22 +91,36 @@ void make_tokens(const fs::path& folder) {
   must(write_file_durably(folder / "tokens", list, Readers::kOwner));
 }
 
-// Lists every controller that the folder has ever been told of.
-std::string line_of_controllers(const fs::path& folder) {
-  std::vector<std::string> urls;
+// Of every controller that the folder has been told of, each in quotes.
+std::set<std::string> controllers_urls(const fs::path& folder) {
+  std::set<std::string> urls;
   std::error_code none_yet;
   for (const auto& entry : fs::directory_iterator(folder / "controllers", none_yet)) {
-    if (const auto url = read_file(entry.path() / "url")) urls.push_back('"' + *url + '"');
+    if (const auto url = read_file(entry.path() / "url")) urls.insert('"' + *url + '"');
   }
-  std::ranges::sort(urls);
-  return fmt::format("\ncontrollers = [{}]\n", fmt::join(urls, ", "));
+  return urls;
 }
 
-// In a file that is there, it changes only the list of controllers, and only if that is still the
-// `former_line`.
-void write_client_files(const fs::path& folder, const std::string& former_line,
+// The checksum tells a later run whether the line has been edited.
+std::string with_checksum(const std::string& line) {
+  boost::crc_32_type crc;
+  crc.process_bytes(line.data(), line.size());
+  return fmt::format("\n# `ferry init` updates the next line unless you edit it ({:08x}).\n{}\n",
+                     crc.checksum(), line);
+}
+
+// In a file that is there, it changes only the list of controllers, and only if nobody has edited
+// that. Until 0.4 there was no checksum, so such a list counts as edited if it lacks a former URL.
+void write_client_files(const fs::path& folder, const std::set<std::string>& former_urls,
                         const std::vector<Server>& named) {
-  const std::string line = line_of_controllers(folder);
+  static const std::regex form(R"((\n# `ferry init` updates .*)?\n(controllers = \[.*\])\n)");
+  const std::string lines =
+      with_checksum(fmt::format("controllers = [{}]", fmt::join(controllers_urls(folder), ", ")));
+  const auto is_unedited = [&](const std::smatch& list) {
+    const auto is_listed = [&](auto& url) { return list.str(2).find(url) != std::string::npos; };
+    return list[1].matched ? list.str() == with_checksum(list.str(2))
+                           : std::ranges::all_of(former_urls, is_listed);
+  };
   for (const auto& [name, role] : kFirstTokens) {
     const fs::path file = folder / (name + ".toml");
     const std::string before = text_if_present(file);
@@ -113,9 +129,9 @@ void write_client_files(const fs::path& folder, const std::string& former_line,
       text = fmt::format(
           "# For `ferry --config`. Paths are relative to this file."
           "{}ca-file = \"ca.pem\"\ntoken-file = \"{}.token\"\n",
-          line, name);
-    } else if (const size_t at = text.find(former_line); at != std::string::npos) {
-      text.replace(at, former_line.size(), line);
+          lines, name);
+    } else if (std::smatch list; std::regex_search(before, list, form) && is_unedited(list)) {
+      text.replace(list.position(), list.length(), lines);
     }
     if (text != before) must(write_file_durably(file, text, Readers::kEveryone));
     for (const Server& controller : named) {
@@ -249,7 +265,7 @@ size_t fill_fleet_folder(const fs::path& folder, const FleetMembers& members) {
   }
   const Authorities authorities = open_authorities(folder);
   make_tokens(folder);
-  const std::string former_controllers = line_of_controllers(folder);
+  const std::set<std::string> former_controllers = controllers_urls(folder);
   size_t issued = 0;
   for (const Server& one : members.controllers) {
     issued +=
