@@ -3,10 +3,12 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (5)
+## Open (7)
 | | |
 | --- | --- |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
+| [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
+| [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
 | [libvirt-withheld-proof-ends-with-its-vm](libvirt-withheld-proof-ends-with-its-vm.md) | a VM that shuts down while its proof is withheld can't be enrolled again |
@@ -21,7 +23,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (648)
+## Fixed (653)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -111,6 +113,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [S6](S06-wrong-stall.md) | the reported stall was wrong |
 | [V1](V01-adopt-damages-the-vm.md) | `ferry vm adopt` damaged the VM, and exited with 0 |
 | [V2](V02-flush-inside-the-stop.md) | a VM on slow storage froze for seconds in its move |
+| [agent-back-from-0-4-reports-a-false-death](agent-back-from-0-4-reports-a-false-death.md) | a guest that was deleted under 0.4 was later reported dead |
 | [failed-probe-wipes-a-hypervisors-facts](agent-failed-probe-wipes-a-hypervisors-facts.md) | a host forgot that it can't move VMs in hybrid mode |
 | [host-without-landlock-draws-every-guest](agent-host-without-landlock-draws-every-guest.md) | new model guests all went to the host that could start none |
 | [hung-data-disk-refuses-every-guest](agent-hung-data-disk-refuses-every-guest.md) | a host whose data disk hung could start no program |
@@ -347,9 +350,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [zeros-make-a-sound-host-seem-slow](jobs-zeros-make-a-sound-host-seem-slow.md) | a guest that was mostly zeros failed a sound canary |
 | [keys-added-controller-gets-a-signing-key](keys-added-controller-gets-a-signing-key.md) | a controller that was added during a rotation could renew a thief |
 | [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
+| [keys-dead-controllers-list-outlasts-a-rollback](keys-dead-controllers-list-outlasts-a-rollback.md) | a wrong list stayed in force after the old files were moved back |
 | [keys-empty-list](keys-empty-list.md) | an empty `revoked.txt` let every revoked key in |
 | [keys-expired-host-stays-connected](keys-expired-host-stays-connected.md) | a host stayed in service after its certificate had expired |
 | [keys-folder-of-0-2](keys-folder-of-0-2.md) | in a fleet that 0.2 set up, a rotation said that every member of the store lags |
+| [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
 | [keys-killed-rotation](keys-killed-rotation.md) | a rotation that was killed went on only with `--force` |
 | [keys-new-key-is-not-renewed](keys-new-key-is-not-renewed.md) | a host that got a new key by a reload was left out of the next rotation |
 | [keys-not-durable](keys-not-durable.md) | `ferry init` and `ferry keys` succeeded before their keys were on the disk |
@@ -632,7 +637,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [store-half-stored-decision](store-half-stored-decision.md) | a leader that died in a large write left half of it |
 | [store-hung-learner](store-hung-learner.md) | a learner whose etcd hung kept every restarted member out |
 | [init-overwrites-what-is-there](store-init-overwrites-what-is-there.md) | a second `ferry init` undid edits, and could replace the first tokens |
+| [store-init-stops-updating-a-client-file](store-init-stops-updating-a-client-file.md) | `ferry init` took its own list of controllers for an edited one |
 | [store-large-disk](store-large-disk.md) | a store near 2 GiB never restarted |
+| [store-late-restored-member-wipes-the-store](store-late-restored-member-wipes-the-store.md) | a second restored member, started late, replaced a store that had confirmed writes |
 | [member-that-cannot-start-keeps-the-store-down](store-member-that-cannot-start-keeps-the-store-down.md) | one full tmpfs kept two sound members from forming the store |
 | [member-with-the-older-etcd-is-locked-out](store-member-with-the-older-etcd-is-locked-out.md) | a restore on a member with etcd 3.5 locked out those with 3.4 |
 | [moved-members-never-form-a-store](store-moved-members-never-form-a-store.md) | members whose addresses changed while the store was stopped never formed it again |

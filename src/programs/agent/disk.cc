@@ -52,6 +52,14 @@ bool empty_mark(const std::filesystem::path& file) {
   return !error && sync_to_disk({file, file.parent_path()});
 }
 
+// Returns whether there was any.
+bool forget_what_may_be_stale(wire::Past& past) {
+  const size_t before = past.ByteSizeLong();
+  past.clear_residents();
+  for (wire::Past::End& end : *past.mutable_ends()) end.clear_spec();
+  return past.ByteSizeLong() < before;
+}
+
 // No roll takes an empty level for its own.
 std::string read_level(const std::filesystem::path& file) {
   const std::string text = read_file(file).value_or("");
@@ -63,6 +71,21 @@ std::string read_level(const std::filesystem::path& file) {
 Disk::Disk(Runtime& runtime, std::function<void()> on_written)
     : runtime_(runtime), on_written_(std::move(on_written)) {}
 
+bool Disk::has_kept_past() const {
+  std::error_code unknown;
+  return std::filesystem::exists(folder_ / kSignOfKeptPast, unknown);
+}
+
+Result<> Disk::take_over_past() const {
+  if (has_kept_past()) return {};
+  auto past = read_message<wire::Past>(past_file_);
+  if (!past) return fail(past.error());
+  if (*past && forget_what_may_be_stale(**past)) {
+    if (auto saved = replace(past_file_, (*past)->SerializeAsString()); !saved) return saved;
+  }
+  return make_folder_durably(folder_ / kSignOfKeptPast);
+}
+
 Disk::Contents Disk::read_all() const {
   Contents contents{.outcomes = read_outcomes(folder_),
                     .patch_level = read_level(runtime_.options.patch_level_file)};
@@ -70,6 +93,7 @@ Disk::Contents Disk::read_all() const {
   const auto closed = read_message<wire::Report>(closed_file_);
   const auto cordon = read_message<wire::Report>(cordon_file_);
   if (past && *past) contents.past = **past;
+  if (!has_kept_past()) forget_what_may_be_stale(contents.past);
   if (cordon && *cordon) contents.closed_at = (*cordon)->closed_at();
   // A host that can't tell whether it was closed boots closed.
   contents.closed = closed && (*closed || cordon) ? *closed : wire::Report();
@@ -79,7 +103,12 @@ Disk::Contents Disk::read_all() const {
 std::optional<Disk::Contents> Disk::read(Duration patience, std::function<void(Contents)> on_late) {
   const auto promise = std::make_shared<std::promise<Contents>>();
   const std::shared_future<Contents> contents = promise->get_future();
-  thread_.post([this, promise] { promise->set_value(read_all()); });
+  thread_.post([this, promise] {
+    promise->set_value(read_all());
+    if (const Result<> taken = take_over_past(); !taken) {
+      log_error("disk_error", {{"reason", taken.error()}});
+    }
+  });
   if (contents.wait_for(patience) == std::future_status::ready) return contents.get();
   log_warning("disk_slow");
   thread_.post([this, contents, on_late = std::move(on_late)] {

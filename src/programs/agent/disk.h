@@ -47,6 +47,8 @@ class Disk {
   using Text = std::optional<std::string>;  // none removes the file
   using Changes = std::map<std::filesystem::path, Text>;
 
+  bool has_kept_past() const;
+  Result<> take_over_past() const;
   Contents read_all() const;
   // Returns false if an earlier write is unfinished.
   bool begin_write(const std::filesystem::path& file, Text text);

@@ -8,6 +8,7 @@ std::vector<wire::Outcome> read_outcomes(const std::filesystem::path& folder) {
   std::vector<wire::Outcome> outcomes;
   std::error_code ignored;
   for (const auto& file : std::filesystem::directory_iterator(folder, ignored)) {
+    if (file.path().filename() == kSignOfKeptPast) continue;
     wire::Outcome outcome;
     const Result<std::string> text =
         file.is_regular_file(ignored) || ignored ? read_file(file) : "";

@@ -1,0 +1,32 @@
+"""An agent goes back to 0.4, its guest is deleted, and its host reboots into this release. It tells of that guest's death.
+
+So after a restore the deleted guest is announced as lost. Breaks "Lost needs evidence".
+"""
+
+from admitted_rig import all_hosts_heard, back_up, crash_agent, restore, state_of
+from fleet import Fleet, main, until, within
+
+from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+
+
+def check():
+    fleet = Fleet(racks=1)
+    fleet.start()
+    host = fleet.hosts["r0h0"]
+    back_up(fleet)
+    fleet.boot("db", "r0h0")
+    uid = fleet.get("vms/db")["uid"]
+    until(lambda: uid.encode() in (host.data_dir / "past").read_bytes(), "its note", 30)
+    ours, host.programs = host.programs, PROGRAMS_OF_0_4
+    crash_agent(fleet, "r0h0")
+    fleet.must("DELETE", f"/v1/vms/{uid}")
+    until(lambda: state_of(fleet, uid) == 404, "the deletion", 60)
+    host.programs = ours
+    restore(fleet, lambda: fleet.reboot("r0h0"))
+    fleet.controllers["c0"].restart()
+    until(lambda: all_hosts_heard(fleet), "a leader", 60)
+    if within(2, lambda: state_of(fleet, uid) == "lost"):
+        return "db was deleted under 0.4, and is now shown as lost"
+
+
+main(check)
