@@ -23,7 +23,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (653)
+## Fixed (658)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -149,6 +149,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
 | [api-viewer-drowns-the-events](api-viewer-drowns-the-events.md) | a viewer's refused requests kept losses from the pager |
 | [api-viewer-fills-the-api](api-viewer-fills-the-api.md) | a viewer's event streams locked admins out |
+| [canary-proven-by-an-older-leader-stays-untried](canary-proven-by-an-older-leader-stays-untried.md) | a canary whose roll completed under 0.4 took no `never_canary` guest |
 | [cells-cancelled-move-runs-its-command](cells-cancelled-move-runs-its-command.md) | a before-move command began after its job was cancelled |
 | [cells-deletion-misses-the-old-cell](cells-deletion-misses-the-old-cell.md) | after a restore, a running guest was said to be deleted, if a host had changed its cell |
 | [cells-dropped-move-calls-a-running-guest-lost](cells-dropped-move-calls-a-running-guest-lost.md) | after a restore, a guest that ran on a silent host was called lost |
@@ -514,6 +515,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [restore-deletion-misses-a-presumed-loss](restore-deletion-misses-a-presumed-loss.md) | after a second restore, a deletion was called done while its guest ran |
 | [returned-guest-gets-a-new-key](returned-guest-gets-a-new-key.md) | a guest that had come back from a false loss was shown in a false conflict |
 | [returned-guests-move-stays-lost](returned-guests-move-stays-lost.md) | a guest came back after it was deleted as lost, and its move stayed `lost` |
+| [roll-after-a-restore-overtakes-a-flashing-canary](roll-after-a-restore-overtakes-a-flashing-canary.md) | a roll that was submitted again gave an untried patch to a second host |
+| [roll-by-hand-after-a-restore-offers-a-second-host](roll-by-hand-after-a-restore-offers-a-second-host.md) | a roll with no command called a second host safe while its canary was down |
+| [roll-resumed-by-an-older-leader-stays-held](roll-resumed-by-an-older-leader-stays-held.md) | a roll that was resumed under 0.4 was held for ever by the next leader |
 | [rolls-any-halt-keeps-a-hold](rolls-any-halt-keeps-a-hold.md) | a short silence closed every patched host of a roll whose window had closed |
 | [rolls-bad-patch-is-cleared-without-proof](rolls-bad-patch-is-cleared-without-proof.md) | a bad or untried patch was trusted again with no new evidence |
 | [rolls-booked-move-restarts-a-notice](rolls-booked-move-restarts-a-notice.md) | each hold of a roll started a guest's notice again |
@@ -668,6 +672,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
 | [slow-forwarders-are-never-replaced](transport-slow-forwarders-are-never-replaced.md) | a split guest took turns among three slow forwarders |
 | [two-false-reasons](two-false-reasons.md) | a loss and a slow start were each put down to the wrong thing |
+| [upgrade-clears-a-bad-patch](upgrade-clears-a-bad-patch.md) | an upgrade of the controller released the rolls that a halted one held |
 | [upgrade-going-back-breaks-a-host](upgrade-going-back-breaks-a-host.md) | going back to 0.3 could leave a host without its agent, or an enrolled VM unable to move |
 | [upgrade-going-back-keeps-a-pool-short](upgrade-going-back-keeps-a-pool-short.md) | after going back to 0.3, a host never got its huge pages back |
 | [upgrade-in-an-arrival-pins-the-vm](upgrade-in-an-arrival-pins-the-vm.md) | a VM that began to arrive during an upgrade could not be moved again |

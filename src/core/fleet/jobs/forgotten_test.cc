@@ -107,6 +107,20 @@ TEST_P(Forgotten, ACanaryInMidPatchIsTheNextRollsFirstHost) {
   EXPECT_NE(rig.host("r0h0").state(), api::patching);
 }
 
+TEST_P(Forgotten, ACanaryThatHasYetToShowItsLevelGoesFirstToo) {
+  ModelHosts::Host& canary = rig.hosts["r0h1"];
+  canary.self.set_cordoned(true);
+  canary.self.set_stays_closed(true);
+  canary.past.mutable_standing()->set_turned_at(1);
+  canary.past.mutable_standing()->set_untried_level("new");
+  rig.reboots_safe_hosts = false;
+  go_back_to(Store(rig.store));
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 1 max_hosts_down: 2");
+  rig.run(10s);
+  EXPECT_EQ(rig.host("r0h1").state(), api::patching);
+  EXPECT_NE(rig.host("r0h0").state(), api::patching);
+}
+
 TEST_P(Forgotten, ARunOfThePatchCommandHoldsUpAnUncordon) {
   const Store earlier = rig.store;
   rig.settings().patch_command = true;

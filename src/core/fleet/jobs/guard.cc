@@ -9,6 +9,7 @@
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/notices.h"
+#include "core/fleet/jobs/older_leaders.h"
 #include "core/fleet/jobs/patching.h"
 #include "core/fleet/jobs/places.h"
 #include "core/fleet/jobs/put_off.h"
@@ -44,6 +45,7 @@ bool has_canary_to_soak(const api::Job& part, const std::string& hardware) {
 
 void hold(Model& model, const Job& job, const std::string& doubt) {
   if (doubt != job.record->view().held()) model.edit(job).mutable_view()->set_held(doubt);
+  sign_hold(model, job);
   std::string others;
   for (const auto& [cell, part] : job.watch.other_parts) {
     if (others.empty() && !part.held().empty()) others = "in cell " + cell + ", " + part.held();
@@ -113,8 +115,9 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
     // An earlier roll's canary becomes this one's as soon as it is heard.
     const bool is_unheard_canary = host->phase() == Phase::WAITING && !status.reachable &&
                                    shows_level(job.request(), *host) && has_untried_patch(*host);
-    tally.unproven +=
-        is_unproven(*host) || is_unheard_canary || may_be_down_unrecorded(model, job, *host);
+    tally.unproven += is_unproven(*host) || is_unheard_canary ||
+                      may_be_down_unrecorded(model, job, *host) ||
+                      is_down_for_forgotten_roll(job, *host);
     if (is_unproven(*host) && host->findings().is_set_aside) {
       ++tally.set_aside;
       tally.racks_set_aside.insert(host->rack());
@@ -333,6 +336,7 @@ bool is_last_resort(const Model& model, const Host& host) {
 }
 
 void recall_patches(Model& model) {
+  update_untried_levels(model);
   model.suspect_levels.clear();
   model.uncleared_levels = uncleared_levels(model);
 }
@@ -379,6 +383,7 @@ void guard(Model& model, const Job& job) {
       model.edit(job).set_has_patch_command(true);
     if (model.settings.health_command && !job.record->has_health_command())
       model.edit(job).set_has_health_command(true);
+    update_harm(model, job);
     std::string doubt = examine_hosts(model, job);
     if (const std::string option = lacking_command(model, job); doubt.empty() && !option.empty()) {
       const bool had_it = option == "--patch-command" ? job.record->has_patch_command()
@@ -387,7 +392,10 @@ void guard(Model& model, const Job& job) {
                           option, had_it ? "an earlier one had" : "another controller has");
     }
     hold(model, job, doubt.empty() ? why_it_cannot_move(model, job) : doubt);
-    for (const Host* host : job.status->hosts) note_if_patched(model, job, *host);
+    for (const Host* host : job.status->hosts) {
+      note_forgotten_run(model, job, *host);
+      note_if_patched(model, job, *host);
+    }
     allow_hosts(model, job);
     mark_untried_patches(model, job);
     job.watch.width = width_of(model, job);

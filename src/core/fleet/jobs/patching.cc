@@ -36,6 +36,11 @@ bool is_in_forgotten_patch(const Host& host) {
   return host.report->stays_closed() && !host.holds().any() && !host.status->reopening;
 }
 
+bool is_unheard_since_restore(const Model& model, const Host& host) {
+  const uint64_t heard_in = host.status->recorded.store;
+  return heard_in != model.leadership.store && heard_in != 0;
+}
+
 bool is_empty(const Host& host) {
   return host.report->guests_size() == 0 && host.status->blocker.empty() &&
          std::ranges::all_of(*host.migrations,
@@ -73,13 +78,15 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
   const Phase::Phase phase = host.phase();
   if (!has_failed(host)) {
     // A forgotten roll's canary goes first, so that no second host gets an untried patch.
-    if (phase == Phase::WAITING && is_in_forgotten_patch(host) && has_untried_patch(host) &&
-        is_empty(host) && job.may_start_moves()) {
+    if (phase == Phase::WAITING && is_in_forgotten_patch(host) &&
+        (has_untried_patch(host) || is_down_for_forgotten_roll(job, host)) && is_empty(host) &&
+        job.may_start_moves()) {
       return transition(model, host, Turn::kBegin);
     }
     // It still has the old firmware, so a rescue needs its room.
     if (phase == Phase::EMPTYING && has_halted_for_harm(job)) return give_back(model, host);
-    if (phase == Phase::EMPTYING && waits_as_witness(job, host)) return give_back(model, host);
+    if (phase == Phase::EMPTYING && waits_as_witness(job, host) && !is_in_forgotten_patch(host))
+      return give_back(model, host);
   }
   if (step_back_if_blocked(model, host) || step_back_if_vetoed(model, host) ||
       step_back_if_guests_hang(model, host))
@@ -257,7 +264,8 @@ Phase::Phase first_phase(const Request& request, const Host& host) {
 
 // A run goes on though its host has failed or been skipped, or its roll has been cancelled.
 bool counts_as_down(const Model& model, const Job& job, const Host& host) {
-  if (is_down(host)) return !is_written_off(model, job, host);
+  if (is_down(host) || is_down_for_forgotten_roll(job, host))
+    return !is_written_off(model, job, host);
   if (may_be_down_unrecorded(model, job, host)) return true;
   return job.is(Request::rolling) && host.phase() != Phase::DONE &&
          model.locked_hosts.contains(host.name());
@@ -285,10 +293,25 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
 }
 
 bool may_be_down_unrecorded(const Model& model, const Job& job, const Host& host) {
-  const uint64_t heard_in = host.status->recorded.store;
-  return heard_in != model.leadership.store && heard_in != 0 && host.phase() <= Phase::EMPTYING &&
+  return is_unheard_since_restore(model, host) && host.phase() <= Phase::EMPTYING &&
          job.record->was_restored() && job.is(Request::rolling) &&
          !is_written_off(model, job, host);
+}
+
+bool is_down_for_forgotten_roll(const Job& job, const Host& host) {
+  if (!job.is(Request::rolling) || host.phase() != Phase::WAITING || host.holds().any() ||
+      host.intent->untried_level != job.request().patch_level()) {
+    return false;
+  }
+  return is_in_forgotten_patch(host) ||
+         (!host.status->reachable && !shows_level(job.request(), host));
+}
+
+void note_forgotten_run(Model& model, const Job& job, const Host& host) {
+  if (host.phase() == Phase::WAITING && !host.intent->untried_level &&
+      is_unheard_since_restore(model, host) && model.locked_hosts.contains(host.name())) {
+    model.edit(host).untried_level = job.request().patch_level();
+  }
 }
 
 void note_patch_began(Model& model, const Host& host) {
