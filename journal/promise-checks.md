@@ -734,3 +734,14 @@ These runs had the programs of `d0e22d86`, at a load average of 50 to 200. All w
 | 263444 | `hybrid defaults,dead_agent,dead_source --without declare_dead` | 6,744 | 107 | 93 | held |
 | 263445 | `hybrid defaults,kept_cordon,dead_agent` | 5,431 | 68 | 64 | held |
 | 263446 | `postcopy defaults,mixed,kept_cordon,dead_agent` | 5,508 | 78 | 71 | held |
+
+Of six later runs, the first three had `05789b64`, and the others `f6d2d2b6`.
+
+| seed | mode and scenes | requests | handovers | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 263541 | `hybrid defaults,lost_store,kept_cordon,late_request` | 5,601 | 74 | 47 | held |
+| 263542 | `postcopy late_request,dead_agent,dead_source` | 6,794 | 80 | 72 | held |
+| 263543 | `hybrid defaults,policies,grey` | 6,834 | 45 | 89 | held |
+| 263641 | `hybrid defaults,lost_store,kept_cordon,dead_agent` | 4,312 | 51 | 55 | held |
+| 263642 | `postcopy late_request,dead_source` | 5,698 | 73 | 59 | held |
+| 263643 | `postcopy defaults,mixed,lost_store` | 5,560 | 114 | 57 | held |

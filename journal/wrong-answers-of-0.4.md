@@ -20,12 +20,12 @@
 | An ended VM is called enrolled | [start-vm-starts-a-second-copy](bugs/deploy-start-vm-starts-a-second-copy.md) |
 | A backup's labels stay | [backup-labels-stay](bugs/status-backup-labels-stay.md) |
 | `patch-host` fails a host that is stopping | [patch-host-fails-a-host-that-is-stopping](bugs/deploy-patch-host-fails-a-host-that-is-stopping.md) |
+| `ferry plan` ignores NUMA nodes | It now says that it can't count them |
 | | **Run** |
 | A define on a waiting copy stays behind | Real: [define-on-a-waiting-copy](bugs/libvirt-define-on-a-waiting-copy.md) |
 | A restored roll misjudges reboots | A host that is heard late [is not failed](open-leads.md#settled). That a crash before a planned reboot is forgiven was not run |
 | `ferry-check-config` misses a drop-in's flags | Real. Given an `agent.toml` with no `memory-mib`, it exits with 2 and names that option. Nothing is replaced, and the key can go in the file. Not changed |
 | | **Neither fixed nor run** |
-| `ferry plan` ignores NUMA nodes | True by reading: the forecast has no nodes. It breaks P150 |
 | A destroy shows as `lost` if libvirtd dies before it has reached QEMU's monitor | |
 | An enrolled domain that left just before its host died is called lost | |
 | An evacuation ends before a killed process has, if the agent restarts just then | By reading, only the agent's memory lists such processes |
