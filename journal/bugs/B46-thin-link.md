@@ -48,3 +48,5 @@ After a slow handshake a move gives the welcome 1 s before it probes, and not 20
 **Test.** `storm-too-thin.json` is unchanged, and must now pass in both modes. `AWelcomeIsGivenTimeAfterASlowHandshake` and `OnAStarvedLinkReceiptsSpaceTheFirstAnswers` are its unit tests.
 
 **Cost.** A stream that hangs between a slow handshake and its welcome is left after 1 s. A guest that has had its first page may still wait 12 s for its next.
+
+**The floor was refuted** by an independent check, by a model. Of the 13 kbit/s, 8 are Ferry's own heartbeats, pings and reports. A handshake and a page need 4.8, so all above that is a bug.

@@ -59,3 +59,5 @@ By the code too, these rarer resumes still take one to three periods more: a pre
 **Test.** `PERIOD_S=3 starved_agents_resume_late` must now pass, as must its new form `idle`. Its form `hang` is expected to fail. `precopy_resumes_beside_0_4` has either end of 0.4. The unit tests are `AResumesFirstPageNeedsNoFetchButTheHello` and `APrecopyGoesOnIfItsSourceIgnoresTheHellosFetch`.
 
 **Cost.** `Hello` and `Welcome` have a new field each. A pre-copy that resumes so keeps its first list of busy pages, as one with no outage does.
+
+**The floor was refuted** by an independent check, by a model. It is this protocol's, and holds only for the worst phase. With a key from the move's ticket, the first flight could name the page and the second carry it, which would allow a period of 5 s.

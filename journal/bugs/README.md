@@ -3,16 +3,20 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (7)
+## Open (11)
 | | |
 | --- | --- |
+| [repeat-misses-its-host](api-repeat-misses-its-host.md) | the repeat of an uncordon lifts a later cordon, if its host has changed its cell |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
+| [rescue-awaits-a-forbidden-host](jobs-rescue-awaits-a-forbidden-host.md) | an urgent evacuation waits for a roll whose host its guest may not use |
 | [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
 | [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
 | [libvirt-withheld-proof-ends-with-its-vm](libvirt-withheld-proof-ends-with-its-vm.md) | a VM that shuts down while its proof is withheld can't be enrolled again |
+| [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
+| [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
 ## Partly fixed (5)
 | | |
@@ -23,7 +27,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (658)
+## Fixed (659)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -299,6 +303,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [job-awaits-room-that-cannot-help](jobs-job-awaits-room-that-cannot-help.md) | a job waited for a roll whose hosts could never take its guests |
 | [job-gives-up-for-anothers-destination](jobs-job-gives-up-for-anothers-destination.md) | an evacuation failed for lack of room beside an empty host |
 | [job-gives-up-in-a-paused-rolls-patch](jobs-job-gives-up-in-a-paused-rolls-patch.md) | the unmovable command ran for a guest whose room was about to return |
+| [job-gives-up-on-a-smaller-hosts-patch](jobs-job-gives-up-on-a-smaller-hosts-patch.md) | the unmovable command runs for a guest whose room is about to return |
 | [jobs-last-look-lets-other-cells-end](jobs-last-look-lets-other-cells-end.md) | a job's other cells ended while one waited for word of a guest |
 | [jobs-late-part](jobs-late-part.md) | a job that was cancelled or paused in one cell then started in another |
 | [jobs-leader-without-the-command](jobs-leader-without-the-command.md) | a leader that lacked the patch command opened a host in mid-patch |

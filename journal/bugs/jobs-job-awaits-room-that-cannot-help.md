@@ -6,7 +6,7 @@
 
 **Cause.** A job whose guests fitted nowhere waited for every host that another roll had closed.
 
-**Fix.** It waits only for a host that could take one of them: not the guest's own, nor a smaller one, nor any but a named destination. If all its guests are `never_move`, it waits for no other host.
+**Fix.** It waits only for a host that could take one of them: not the guest's own, nor any but a named destination. If all its guests are `never_move`, it waits for no other host.
 
 **Test.** `roll_and_doomed_move_await_each_other` and `rescue_awaits_a_roll_for_a_guest_that_never_moves`.
 

@@ -47,3 +47,5 @@ With that rule, six more runs of each overlapped, on a busy machine: a mean wait
 One move keeps 0.78 to 0.89 of that, and a crowd 0.85 to 1.05. The rest is the price of a short queue for other guests' faults, and no promise depends on it. These were not measured again.
 
 The three scenarios' excuse was removed, and then put back unchanged, since nothing had been done about its cause. The suite prints the share of the CPU that was stolen from each.
+
+An independent check, by a model, did not refute the limit at plain TCP's rate. It called the other 11 to 22% a choice.

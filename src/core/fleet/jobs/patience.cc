@@ -42,10 +42,10 @@ bool will_be_opened(const Model& model, const Job& roll, const Host& host) {
 bool awaits_another_roll(const Model& model, const Job& job) {
   const std::vector<const Vm*> waiting = waiting_guests(model, job);
   const std::string& chosen = job.request().destination();
+  // Even a host that is too small for them can, since other guests may step aside to it.
   const auto could_help = [&](const Host& host) {
     return (chosen.empty() || chosen == host.id) && std::ranges::any_of(waiting, [&](const Vm* vm) {
-             return !vm->treatment->policy.never_move() && &vm->host() != &host &&
-                    vm->spec->pages() <= host.status->recorded.memory_pages;
+             return !vm->treatment->policy.never_move() && &vm->host() != &host;
            });
   };
   return std::ranges::any_of(model.hosts(), [&](const auto& entry) {
