@@ -28,6 +28,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (659)
+## Fixed (654)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -626,6 +627,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-restart-renews-a-grace](status-restart-renews-a-grace.md) | a critical concern was only a notice after a controller's restart |
 | [status-restore-doubts-a-loss](status-restore-doubts-a-loss.md) | after a restore, a proven loss is only presumed until every host is heard |
 | [status-restore-drops-a-label](status-restore-drops-a-label.md) | a restore took a confirmed label from a guest |
+| [status-restore-erases-a-gone-hosts-loss](status-restore-erases-a-gone-hosts-loss.md) | a restore erased a loss that the guest's own host could not tell of |
 | [status-restore-erases-a-leaving-guests-loss](status-restore-erases-a-leaving-guests-loss.md) | a restore erased the loss of a guest that had died while it moved |
 | [status-restore-erases-a-loss](status-restore-erases-a-loss.md) | a guest that had been shown as lost was gone after a restore |
 | [status-returning-controller-clears-a-loss](status-returning-controller-clears-a-loss.md) | a controller that had been cut off announced a loss as cleared |
