@@ -9,14 +9,25 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [repeat-misses-its-host](api-repeat-misses-its-host.md) | the repeat of an uncordon lifts a later cordon, if its host has changed its cell |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
 | [rescue-awaits-a-forbidden-host](jobs-rescue-awaits-a-forbidden-host.md) | an urgent evacuation waits for a roll whose host its guest may not use |
+## Open (13)
+| | |
+| --- | --- |
+| [cli-init-drops-an-added-controller](cli-init-drops-an-added-controller.md) | `ferry init` drops an address that the operator added to a client's file of 0.4 |
+| [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
+| [keys-chmod-undoes-a-withdrawal](keys-chmod-undoes-a-withdrawal.md) | a `chmod` of an old list undoes a withdrawal that only a dead controller had |
 | [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
 | [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
+| [keys-restart-lets-a-withdrawn-token-back](keys-restart-lets-a-withdrawn-token-back.md) | a withdrawn token works again for good once the controller that lacks it has restarted |
+| [libvirt-dead-keeper-leaves-a-tpm-behind](libvirt-dead-keeper-leaves-a-tpm-behind.md) | a source keeps a VM's TPM if its keeper dies too, and its libvirtd or agent then restarts |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
 | [libvirt-withheld-proof-ends-with-its-vm](libvirt-withheld-proof-ends-with-its-vm.md) | a VM that shuts down while its proof is withheld can't be enrolled again |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
+| [rolls-hung-and-vetoed-guests-stop-a-roll](rolls-hung-and-vetoed-guests-stop-a-roll.md) | a host with a hung guest and a vetoed one keeps a roll of width one from all other hosts |
+| [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
+| [store-restored-member-wipes-a-waiting-store](store-restored-member-wipes-a-waiting-store.md) | a second restored member replaces a store of which it can reach only one disk |
 
 ## Partly fixed (5)
 | | |
