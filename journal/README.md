@@ -108,7 +108,6 @@ The tables below list every entry. Their last column says where to find the opti
 | [electing-leaders](electing-leaders.md) | heartbeats by compare-and-swap, not etcd's leases | argued |
 | [store-restart](store-restart.md) | how a store member comes back with an old or empty disk | argued |
 | [store-in-memory](store-in-memory.md) | etcd works in memory, and the disk has only what has a checksum | in the entry |
-| [physical-limits-of-the-store](physical-limits-of-the-store.md) | which of its limits no fix can remove | argued |
 | [control-plane-scale](control-plane-scale.md) | getting the controllers to 6,000 hosts | `738cfb8` |
 | [smaller-house](smaller-house.md) | which mechanisms outside the core were removed, and which were kept | argued |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes of 0.3 cost the main job | `14e2698` and `a0e2bb1` |

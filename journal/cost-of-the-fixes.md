@@ -23,3 +23,13 @@ The sparse guest's destination now gives memory to each touched page of zeros, a
 
 `sparse-512gib` does not exist at `202b616`, so a first attempt timed only `b2012c0`: a blackout of 52 ms (46 to 54), where a draft of `d7d54cd` had 42.
 Pure post-copy and real VMs were not timed.
+
+## The next fixes
+`202b616` and `f399054` ran in the same way, with `./dev bench main-job --systems hybrid --rounds 1 --from-round 9137`. Every run kept every promise.
+
+| median (range) | `202b616` | `f399054` |
+| --- | --- | --- |
+| main job: time, s | 78.9 (77.2 to 81.7) | 74.5 (74.1 to 74.9) |
+| its stall for each guest, ms | 4.2 (3.7 to 4.3) | 3.9 (3.8 to 4.0) |
+| its lost time for each guest, ms | 5.5 (4.9 to 5.5) | 5.5 (4.9 to 5.6) |
+| its CPU, s for each GiB | 4.9 (4.8 to 5.7) | 5.0 (4.9 to 5.1) |

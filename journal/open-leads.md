@@ -81,3 +81,7 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - `ferry plan` does not hang on extreme inventories. With `deploy/inventories/small.json`, it answered in 7 s for a `host_link_mbit` of 1, and in 2 s for the largest `soak_s`.
 - Not tried: a store that stops at 2 GiB until `clear-alarm`; an idle member that takes no write for 30 s after a snapshot; a learner that is not promoted beside a frozen member; a member that ignores a stop while it reads a large disk.
   Nor was a retracted loss that shows again until its host's old cell has read the hosts file, or what a lying host can claim of a guest that has no key since a restore.
+
+## A loss whose host is away at a restore
+*2027-01-09* A fix for `restore_erases_a_reported_loss leaving untold` had other hosts keep their cell's losses. It was undone, since an independent check, by a model, showed a worse bug: a rack that returned in another cell brought a deleted guest back as lost.
+Asking whether the dead host had changed cells mended only five runs of ten, probably because its neighbours can report first. The next attempt should ask that of each host that tells of the loss.

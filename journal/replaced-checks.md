@@ -460,3 +460,27 @@ Three later changes have not been checked: the scene of `returning_controller_cl
 | `rebooted_host_forgets_its_cordon uncordon` | Its form `uncordon old_disks` checks what it lost. |
 | `failed_job_is_announced_as_completed` | **Still narrower.** No part can fail before the others, and 0.3 announces a cancelled job rightly by itself. |
 | the simulator's patch command | **Still narrower.** It always says that no reboot is pending. |
+
+## A review of the tests changed with the fixes after 0.4
+An independent check, by a model, read the changes, and ran nothing.
+
+These are weaker or narrower:
+- The simulator's digests now outlast their agent, on purpose. But every restart used to lose them, and now an empty table follows only an agent that had none. A real agent still loses them if its keeper dies too. Some simulated crashes should clear `digest_words`.
+- `TheEnd.AGuestThatOwesAFlushOutlastsItsSourceAndGivesNoProof` checks only a flag, and no longer that no proof is given. The withholding moved to the host's report on purpose, but no unit test names `withholds_proof`, so it rests on reproducers with real VMs. A test of the host should demand a report with that flag and no proof.
+- `source_called_dead_can_never_be_emptied` lets the evacuation wait for the only saved TPM, on purpose. But that wait is optional: if its reason never shows, the test passes without looking at the TPM, and allows 30 s, not 15. Except with `control`, it should demand the reason.
+- The lab's `leftovers` must excuse the agent's new keeper, and rightly reports memory that it holds. But it excuses any number of keepers. It should excuse one, as it does for the lister of domains.
+- `FullCells.AJobWhoseRehearsalFitsCompletes` has the same 200 seeds, and is stricter for four hosts. For six, its last wait may run up to 30 s past the old 300 s. That wait should be cut at `end`.
+
+These were accepted:
+- `black_hole_for_bulk_lanes_is_never_left` was wrong: its filter saw small segments joined into large packets. It keeps its 40 s, and the move must now also finish.
+- `test_a_host_boots_with_the_outcome_of_an_earlier_guest_of_that_name` was wrong to take any entry of the folder for a saved outcome. It waits for a file, and its assertions are the same.
+- `hung_data_disk_strands_a_real_vm destination` expects a refusal, on purpose, where it expected a completed move. The refusal must name the disk, and the VM must never stop. That form was not in the suite before, and the source's form is the same.
+- test_short_of_memory.py expects a sparse guest to take all of its room on a small tmpfs without overcommit, on purpose. Its sizes are still exact. Touched zeros are checked in two other settings, and their old scene has a test of its own.
+- `guest_that_hung_as_its_move_ended_never_runs` and `restart_refuses_a_whole_guest_under_yama` kill the new keeper too, which keeps their old scenes.
+- `one_lost_disk_is_called_a_majority` knows the advice to recover whatever its reason. `moved_members_never_form_a_store` also checks that the store is whole. `full_memory_folder_is_blamed_on_the_disks` watches for all 40 s, and wants the tmpfs named twice. `test_a_controller_never_takes_one_members_word` adds a cut and its healing. All are stricter.
+- `test_a_fault_in_the_precopy_stalls_nobody_and_repeats_nothing` lost its excuse for a source's crash, and the scenarios lost theirs for a crawl and a late resume. Reproducers of fixed bugs must now pass, and no case that had to pass was marked open.
+- The audit's `patches_are_safe_and_come_once` excuses a retry only after a fault or a failed command. A refused retry still excuses nothing.
+- The rules of the promises excuse less. An unanswered request may not act after a later write. A guest must survive its old process and that agent, and its source's power cut once it has every page. P10 now also judges the guests that it left to P11.
+- `HostRecords.ARecordFromMidRollComesBackWhole` has `untimed_pages` for a field that is gone. The mutant `changed-page-called-unchanged` follows its line of code.
+- These only gained forms or checks, and the old ones are as they were: `black_hole_on_a_thin_link`, `late_level_file_fails_a_sound_host`, `patch_host_reads_two_boot_ids`, `restart_forgets_a_booting_guests_memory`, `running_job_forgets_its_finished_cells`, `starved_agents_resume_late`, vm_processes_test.cc, test_store_releases.py and test_upgrade.py. `restore_erases_a_reported_loss` also waits in fewer forms, which is stricter.
+- The model hosts, the dashboard's stage and the store's rig gained options with the old defaults. The agents' rig prints a sanitizer's report, and fails as before.

@@ -159,26 +159,6 @@ TEST_P(Forgotten, ACordonThatItsHostMissedReturnsOnTheWordOfTwoOthers) {
   EXPECT_EQ(rig.host("r0h0").state(), api::in_service);
 }
 
-TEST_P(Forgotten, ALossOnASilentHostReturnsOnTheWordOfTwoOthers) {
-  const Store earlier = rig.store;
-  rig.create("db", "r0h0", 16);
-  wire::Standing::Missed word;
-  word.set_host("r0h0");
-  *word.mutable_loss()->mutable_spec() = host.images.at("db").guest.spec();
-  word.mutable_loss()->set_vm(word.loss().spec().vm());
-  word.mutable_loss()->set_generation(1);
-  rig.hosts.power_off(host);
-  *rig.hosts["r0h1"].past.mutable_standing()->add_missed() = word;
-  go_back_to(earlier);
-  EXPECT_FALSE(rig.cell->vm(VmId("db")));
-
-  rig.hosts.add("r0h2", "r0", 1024);
-  rig.hosts_file.push_back({"r0h2", "r0"});
-  *rig.hosts["r0h2"].past.mutable_standing()->add_missed() = word;
-  go_back_to(earlier);
-  EXPECT_EQ(rig.vm("db").state(), api::Vm::lost);
-}
-
 TEST(TwoCells, AnUncordonByAFastClockLiftsNoCordonThatItsCellNeverSaw) {
   const auto record_after = [](Duration wait, bool lifts, const std::string& cell) {
     Rig rig{1, 1, 2048};
