@@ -10,10 +10,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-init-drops-an-added-controller](cli-init-drops-an-added-controller.md) | `ferry init` drops an address that the operator added to a client's file of 0.4 |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
 | [rescue-awaits-a-forbidden-host](jobs-rescue-awaits-a-forbidden-host.md) | an urgent evacuation waits for a roll whose host its guest may not use |
-| [keys-chmod-undoes-a-withdrawal](keys-chmod-undoes-a-withdrawal.md) | a `chmod` of an old list undoes a withdrawal that only a dead controller had |
 | [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
+| [keys-dead-controllers-list-outlasts-a-rollback](keys-dead-controllers-list-outlasts-a-rollback.md) | a wrong list stayed in force after the old files were moved back |
+| [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
 | [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
-| [keys-restart-lets-a-withdrawn-token-back](keys-restart-lets-a-withdrawn-token-back.md) | a withdrawn token works again for good once the controller that lacks it has restarted |
 | [libvirt-dead-keeper-leaves-a-tpm-behind](libvirt-dead-keeper-leaves-a-tpm-behind.md) | a source keeps a VM's TPM if its keeper dies too, and its libvirtd or agent then restarts |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
@@ -362,15 +362,15 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [zeros-make-a-sound-host-seem-slow](jobs-zeros-make-a-sound-host-seem-slow.md) | a guest that was mostly zeros failed a sound canary |
 | [keys-added-controller-gets-a-signing-key](keys-added-controller-gets-a-signing-key.md) | a controller that was added during a rotation could renew a thief |
 | [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
-| [keys-dead-controllers-list-outlasts-a-rollback](keys-dead-controllers-list-outlasts-a-rollback.md) | a wrong list stayed in force after the old files were moved back |
+| [keys-chmod-undoes-a-withdrawal](keys-chmod-undoes-a-withdrawal.md) | a `chmod` of an old list undoes a withdrawal that only a dead controller had |
 | [keys-empty-list](keys-empty-list.md) | an empty `revoked.txt` let every revoked key in |
 | [keys-expired-host-stays-connected](keys-expired-host-stays-connected.md) | a host stayed in service after its certificate had expired |
 | [keys-folder-of-0-2](keys-folder-of-0-2.md) | in a fleet that 0.2 set up, a rotation said that every member of the store lags |
-| [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
 | [keys-killed-rotation](keys-killed-rotation.md) | a rotation that was killed went on only with `--force` |
 | [keys-new-key-is-not-renewed](keys-new-key-is-not-renewed.md) | a host that got a new key by a reload was left out of the next rotation |
 | [keys-not-durable](keys-not-durable.md) | `ferry init` and `ferry keys` succeeded before their keys were on the disk |
 | [keys-only-controller-is-replaced](keys-only-controller-is-replaced.md) | a controller that replaced the only one during a rotation got a signing key |
+| [keys-restart-lets-a-withdrawn-token-back](keys-restart-lets-a-withdrawn-token-back.md) | a withdrawn token works again for good once the controller that lacks it has restarted |
 | [keys-revoked-host-is-still-heard](keys-revoked-host-is-still-heard.md) | a host's reports were believed for up to a second after its key was revoked |
 | [keys-rotation-voids-a-terms-proof](keys-rotation-voids-a-terms-proof.md) | after a rotation and a restore, a cell's only host that had not rebooted was locked out |
 | [keys-withdrawal-reaches-one-controller](keys-withdrawal-reaches-one-controller.md) | a revoked key or a removed token still worked at a controller with an older file |

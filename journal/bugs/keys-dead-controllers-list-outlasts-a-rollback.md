@@ -1,6 +1,8 @@
 # keys-dead-controllers-list-outlasts-a-rollback: a wrong list stayed in force after the old files were moved back
 
-**Fixed.** Found by an independent check of [an earlier fix](keys-withdrawal-reaches-one-controller.md), by a model.
+**Open.** The fix below was undone, and its tests are expected failures. It refused a new token that only one controller had, which 0.4 accepts and two older tests demand.
+
+ Found by an independent check of [an earlier fix](keys-withdrawal-reaches-one-controller.md), by a model.
 
 **How it showed.** A controller died with a list that wrongly refused a key or a token. The others' old files were moved back and reloaded, but the refusal stayed, and no concern said why.
 

@@ -1,6 +1,8 @@
 # keys-fresh-copy-undoes-a-withdrawal: an old list that was copied to one controller let a revoked key in again
 
-**Fixed.** Found by an independent check of [an earlier fix](keys-withdrawal-reaches-one-controller.md), by a model.
+**Open.** The fix below was undone, and its tests are expected failures. It refused a new token that only one controller had, which 0.4 accepts and two older tests demand.
+
+ Found by an independent check of [an earlier fix](keys-withdrawal-reaches-one-controller.md), by a model.
 
 **How it showed.** Every controller refused a key. The list from before was copied to the leader, which heard that host again and told the agents to. A removed token likewise worked again there. A withdrawal also ended when the only controller that had it was stopped in good order.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each controller obeyed only its own files. A concern said that they differed.
 
-**Fix.** Heartbeats carry digests of the tokens, and the revoked keys while those lists differ. A controller refuses a key that a file with a later date revokes, and a token that such a file lacks. [A later fix](keys-fresh-copy-undoes-a-withdrawal.md) relies less on dates. It lets nobody in on another's word. Numbered lists would not have covered a line that is deleted by hand, which is how a token is removed. A retired authority is not passed on; its rotation checks every controller instead.
+**Fix.** Heartbeats carry digests of the tokens, and the revoked keys while those lists differ. A controller refuses a key that a file with a later date revokes, and a token that such a file lacks. It lets nobody in on another's word. Numbered lists would not have covered a line that is deleted by hand, which is how a token is removed. A retired authority is not passed on; its rotation checks every controller instead.
 
 An independent attempt to break the first fix, by a model, found three gaps. That fix sent the lists only once a difference was seen, kept them only in memory, and heeded old lists of keys too.
 

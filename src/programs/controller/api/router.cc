@@ -146,9 +146,6 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
     parts_.services.metrics.count_refusal(Metrics::Refusal::kToken);
     return reply->send(error_response(401, user.error()));
   }
-  if (user && user->is_in_doubt) {
-    return reply->send(error_response(503, "this controller has yet to hear the others"));
-  }
   // All viewers have one share, so that no number of them can keep an operator out.
   if (user) reply->keep_place(user->role == Role::kViewer ? "" : user->name);
   if (auto response = monitoring_.answer(request)) {

@@ -38,9 +38,6 @@ struct User {
   std::string name;
   Role role = Role::kViewer;
   Duration expires_at = Duration::max();  // since the Unix epoch
-  // See withdrawals.h.
-  std::string missing_at{};  // a controller whose list lacks the token
-  bool is_in_doubt = false;  // we have yet to see whether such a controller lives
 };
 // Who may use the API. The key is the secret's SHA-256, so that the time that a search takes says
 // nothing about any secret.
