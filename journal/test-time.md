@@ -244,3 +244,9 @@ The whole suite then passed at `489452c` in 44 minutes, beside a benchmark that 
 
 At `8eab621` the 858 reproducers took 8.4 minutes with 30 workers, and all passed at a load average of up to 73, beside builds and other tests. They mostly wait, so they now have five workers for every four cores.
 That run had two failures, both mended in `2d74e8e`: the fuzzer `forwarding` did not know a new field, and a new check of a job's window refused a change that halts it. We stopped the run before its scenarios, to run those on newer code.
+
+## Three runs of the whole suite that did not pass
+*2027-01-09*
+- At `e996f9b` one test failed, for [a race in the agent](bugs/agent-report-races-with-a-flush.md). We stopped the run in its scenarios.
+- At `920df4f` no test had failed when we stopped the run, to undo [a fix that had caused a worse bug](open-leads.md#a-loss-whose-host-is-away-at-a-restore).
+- At `0f0fc9e`, `test_sighup_brings_new_tokens_and_certificates` and the audit's drills failed, since [a fix](bugs/keys-fresh-copy-undoes-a-withdrawal.md) refused a new token until every controller had it. That fix was undone, and their stage then passed. The whole suite was not run again.
