@@ -36,7 +36,10 @@ def check():
     until(lambda: source()["state"] == "quarantined", "its return", 30)
     fleet.must(f"host uncordon {fleet.a.name}")
     fleet.submit({"kind": "evacuate", "hosts": [fleet.a.name]})
-    if not CONTROL and within(15, lambda: "only saved TPM" in str(fleet.api.get(fleet.job_path))):
+    says_why = lambda: "only saved TPM" in str(fleet.api.get(fleet.job_path))
+    if not CONTROL:
+        if not within(15, says_why):
+            return f"the evacuation does not name the only saved TPM: {fleet.api.get(fleet.job_path)}"
         assert not has_ended() and tpm_state(fleet.a)
         fleet.must("migrate web --to r0h2 --timeout 60")
     if not within(15, has_ended):

@@ -180,6 +180,26 @@ TEST_F(HostMigrations, AGuestThatHasArrivedRunsAndSaysHowItCame) {
   EXPECT_FALSE(newest->saved_tombstone.has_migration());
 }
 
+TEST_F(HostMigrations, AVmWhoseFilesAreNotOnThisDiskShowsNoProof) {
+  wire::Orders orders = move("m", wire::DESTINATION);
+  orders.mutable_migrate(0)->mutable_spec()->mutable_vm()->mutable_machine();
+  host->obey(orders);
+  host->on_attached(newest);
+  const std::string earlier(wire::kProofBytes, 'e'), own(wire::kProofBytes, 'o');
+  migration::DestinationRecord& record = newest->inbound_block;
+  record.earlier_proofs.assign(earlier);
+  record.secret.assign(own);
+  record.phase = migration::DestinationPhase::kCompleted;
+
+  record.seen_running = migration::DestinationRecord::kWithholdsProof;
+  EXPECT_TRUE(newest->report().withholds_proof());
+  EXPECT_THAT(newest->report().proofs(), testing::IsEmpty());
+
+  record.seen_running = true;
+  EXPECT_FALSE(newest->report().withholds_proof());
+  EXPECT_THAT(newest->report().proofs(), ElementsAre(earlier, own));
+}
+
 TEST_F(HostMigrations, ARefusalThatItsSourceMayNeedOutlivesTheGuestsProcess) {
   host->obey(move("m", wire::DESTINATION));
   host->on_attached(newest);

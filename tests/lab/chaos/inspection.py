@@ -59,7 +59,8 @@ def leftovers(host):
     guests = host.guests()
     pids = {each for _, _, pid in guests for each in (pid, image_holder(pid)) if each}
     pids |= _domain_lister(host)
-    keeper = set(host.keepers()) & _children(host.process.pid)
+    keepers = sorted(set(host.keepers()) & _children(host.process.pid))
+    keeper = set(keepers[:1])  # a second is a leftover
     daemons = {host.process.pid, host.libvirt and host.libvirt.process.pid}
     found = [f"process {pid}" for pid in set(host.pids()) - pids - daemons - keeper]
     found += [f"zombie {pid}" for pid in _children(host.process.pid) - pids - keeper]

@@ -62,7 +62,8 @@ class FullCell {
     const auto has_ended = [&] { return rig_.job().ended_at() > 0; };
     for (const Time end = rig_.now + 50s * names_.size() * (scene_ == Scene::kCalm ? 1 : 3);
          rig_.now < end;) {
-      if (rig_.run_until(has_ended, Rig::kStep * (1 + dice_() % one_of({20, 200, 600})))) break;
+      const Duration calm = Rig::kStep * (1 + dice_() % one_of({20, 200, 600}));
+      if (rig_.run_until(has_ended, std::min<Duration>(calm, end - rig_.now))) break;
       disturb();
     }
     if (rig_.job().state() == api::Job::completed) return "";
