@@ -33,3 +33,13 @@ Pure post-copy and real VMs were not timed.
 | its stall for each guest, ms | 4.2 (3.7 to 4.3) | 3.9 (3.8 to 4.0) |
 | its lost time for each guest, ms | 5.5 (4.9 to 5.5) | 5.5 (4.9 to 5.6) |
 | its CPU, s for each GiB | 4.9 (4.8 to 5.7) | 5.0 (4.9 to 5.1) |
+
+## In post-copy
+`202b616` and `0f0fc9e` ran in the same way, with `--systems ferry`.
+
+| median (range) | `202b616` | `0f0fc9e` |
+| --- | --- | --- |
+| main job: time, s | 73.5 (72.2 to 74.1) | 76.7 (75.1 to 81.0) |
+| its stall for each guest, s | 0.71 | 0.67 |
+| its slowest resume, s | 0.08 | 0.08 |
+| its CPU, s for each GiB | 7.6 | 7.5 |

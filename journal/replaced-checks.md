@@ -441,7 +441,7 @@ Three later changes have not been checked: the scene of `returning_controller_cl
 
 ## The tests of rolls, made good
 - `late_level_file_fails_a_sound_host silent` has the silent command again.
-- `SilentRacks.TheRestOfTheFleetIsPatchedOnceTheOnlyCanaryHasPassed` has one canary again, with and without an election. With a flapping rack it shows [an open bug](bugs/rolls-flapping-rack-loses-its-witness.md). P166 keeps its exception, which P70 demands.
+- `SilentRacks.TheRestOfTheFleetIsPatchedOnceTheOnlyCanaryHasPassed` has one canary again, with and without an election. With a flapping rack it showed [a bug](bugs/rolls-flapping-rack-loses-its-witness.md). P166 keeps its exception, which P70 demands.
 - soak_test.cc demands seven soaks of cordoned hosts, neither more nor fewer.
 - `Forecast.OneCanaryOpensOnlyOneMoreCell` has a budget with the default canary again, and counts the added round.
 
@@ -470,6 +470,8 @@ These are weaker or narrower:
 - `source_called_dead_can_never_be_emptied` lets the evacuation wait for the only saved TPM, on purpose. But that wait is optional: if its reason never shows, the test passes without looking at the TPM, and allows 30 s, not 15. Except with `control`, it should demand the reason.
 - The lab's `leftovers` must excuse the agent's new keeper, and rightly reports memory that it holds. But it excuses any number of keepers. It should excuse one, as it does for the lister of domains.
 - `FullCells.AJobWhoseRehearsalFitsCompletes` has the same 200 seeds, and is stricter for four hosts. For six, its last wait may run up to 30 s past the old 300 s. That wait should be cut at `end`.
+
+The last four have since been mended as proposed. The host's test is `AVmWhoseFilesAreNotOnThisDiskShowsNoProof`.
 
 These were accepted:
 - `black_hole_for_bulk_lanes_is_never_left` was wrong: its filter saw small segments joined into large packets. It keeps its 40 s, and the move must now also finish.

@@ -33,7 +33,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (659)
+## Fixed (660)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -675,6 +675,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-libvirtd-stays-down](suite-libvirtd-stays-down.md) | a host of the lab sometimes came back from a power cut without libvirt |
 | [suite-linux-hangs-in-getrandom](suite-linux-hangs-in-getrandom.md) | the lab's Linux guest once hung in `getrandom` as it booted |
 | [suite-linux-never-boots](suite-linux-never-boots.md) | the lab's Linux guest now and then hung as it booted |
+| [suite-members-databases-differ](suite-members-databases-differ.md) | a reproducer waited for a checkpoint that could never be so large |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
 | [black-hole-for-bulk-lanes-is-never-left](transport-black-hole-for-bulk-lanes-is-never-left.md) | a split guest stayed on a path that dropped its bulk lanes' large packets |

@@ -9,6 +9,7 @@
 **Cause.** Each member that asked for the log had a thread read the whole database, into a string that grew by doubling. Besides, etcd holds its recent log in its heap, which Go lets grow to twice what it holds.
 
 **Fix.** Threads now share one inspection, and a file is read into a string of its size. That gave 4.8 times. With `GOGC=25` for etcd as well, it is 3.9 times: the database, a checkpoint's copy, and about twice that in etcd.
+Held against [its own database](suite-members-databases-differ.md), the worst member of three needs 3.5 to 4.5 times on a loaded machine.
 That leaves no margin, and etcd keeps up to 15,000 entries whatever their size, so the case stays marked as open. To stream a checkpoint to the disk would save one more copy, and was not tried.
 
 **Test.** `member_needs_more_than_four_databases`.

@@ -39,7 +39,9 @@ def check():
     says_why = lambda: "only saved TPM" in str(fleet.api.get(fleet.job_path))
     if not CONTROL:
         if not within(15, says_why):
-            return f"the evacuation does not name the only saved TPM: {fleet.api.get(fleet.job_path)}"
+            return (
+                f"the evacuation does not name the only saved TPM: {fleet.api.get(fleet.job_path)}"
+            )
         assert not has_ended() and tpm_state(fleet.a)
         fleet.must("migrate web --to r0h2 --timeout 60")
     if not within(15, has_ended):
