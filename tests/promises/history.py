@@ -114,6 +114,9 @@ class History:
         for run in self.patches:
             run["ended"] = run["ended"] or math.inf
         self.requests = {call["subject"]: call["value"] for call in self.calls["create"]}
+        for call in self.calls["enrol"]:
+            name, labels = call["subject"], call["value"]["labels"]
+            self.requests[name] = {"id": name, "labels": labels, "domain": "its own"}
         self.name_of = {uid: views[0].item["id"] for uid, views in self.views["vm"].items()}
         self.moves = {
             id: max(views, key=lambda v: v.asked).item

@@ -13,6 +13,7 @@ It judges nothing: the rules do that, from the record alone. The record is a lis
     loss      the whole store was emptied, restored from a backup, or given its old disks
     slip      the hosts file gave a host to the wrong cell
     late      a request of the CLI's that the network held, and delivered after the CLI had gone to another controller
+    domain    plain libvirt ran a domain on a host: its QEMU was there from `began` until `last_seen`, and had ended by `gone`
     reading   a real VM's client read all of its keys back
     detour    a split guest's two hosts were cut apart, until its move ended or the time ran out
     rest      the end: every process, its replay, and the jobs that would not end
@@ -25,6 +26,7 @@ import itertools
 import json
 import os
 import random
+import select
 import shutil
 import signal
 import socket
@@ -68,7 +70,7 @@ SCENES = (
     "faults",
 )
 # What --with can add.
-EXTRAS = "late_request lost_store many_jobs real_vms defaults grey mixed policies".split()
+EXTRAS = "late_request lost_store many_jobs real_vms enrolled defaults grey mixed policies".split()
 # Each of these is played after every calm.
 INTERLUDES = "long_hang crowd wrong_cell old_store dead_pair detour dead_source lone_image".split()
 INTERLUDES += ["dead_agent", "kept_cordon"]
@@ -155,7 +157,7 @@ class Recorder:
             "fallback_mbit": 100 * (seed % 7 < 2),
         }
         flags["presume-lost-after-s"] = 5 if seed % 5 in (0, 4) else None
-        real = "real_vms" in extras
+        real = "real_vms" in extras or "enrolled" in extras
         size = {
             "hosts_per_rack": 4 + ("many_jobs" in extras),
             "host_memory_mib": HOST_MIB + 2 * REAL_MIB * real,
@@ -510,8 +512,11 @@ class Recorder:
             if vm := self.any_guest(draw):
                 self.label(draw, vm)
 
-    def real_tenant(self, draw):
-        """Keeps one Linux VM, whose client writes and reads keys on one connection."""
+    def keep_linux(self, draw, bring):
+        """Keeps one Linux VM, whose client writes and reads keys on one connection.
+
+        `bring` makes a guest of it, and returns whether that may have worked.
+        """
         tenants = self.fleet.tenants
         while not self.over.wait(1):
             number = next(self.serial)
@@ -522,17 +527,11 @@ class Recorder:
                 scenario.Group(kind="linux", memory_mib=REAL_MIB, workload=workload),
                 number,
             )
-            request = {
-                "id": guest.name,
-                "labels": [f"number={number}"],
-                "domain": tenants.domain_of(guest),
-            }
-            self.insist(draw, "create", "vms", guest.name, request)
             has_ended = lambda: (view := self.show(draw, "vm", guest.name)).get("gone") or view.get(
                 "state"
             ) in ("lost", "failed", "deleting")
-            tenants.serve(guest, lambda: self.over.is_set() or has_ended())
-            while not has_ended():
+            is_brought = bring(draw, guest, [f"number={number}"], has_ended)
+            while is_brought and not has_ended():
                 if self.over.wait(5):
                     return
                 self.add(
@@ -542,6 +541,52 @@ class Recorder:
                     verdict=tenants.verify(guest.name, 20),
                 )
             tenants.forget(guest.name)
+
+    def create_linux(self, draw, guest, labels, has_ended):
+        domain = self.fleet.tenants.domain_of(guest)
+        request = {"id": guest.name, "labels": labels, "domain": domain}
+        self.insist(draw, "create", "vms", guest.name, request)
+        self.fleet.tenants.serve(guest, lambda: self.over.is_set() or has_ended())
+        return True
+
+    def start_domain(self, guest, name):
+        """With plain libvirt. Returns its entry, which is kept true, or nothing if it did not start."""
+        host, xml = self.fleet.hosts[name], sandbox.ROOT / f"{guest.name}.xml"
+        xml.write_text(self.fleet.tenants.domain_of(guest))
+        with self.busy[name]:
+            if host.libvirt.virsh("define", xml) or host.libvirt.virsh("start", guest.name):
+                return None
+            qemu = os.pidfd_open(int((host.run_dir / f"libvirt/qemu/{guest.name}.pid").read_text()))
+        now = time.time()
+        entry = self.add("domain", vm=guest.name, host=name, began=now, last_seen=now, gone=None)
+
+        def watch():
+            while (before := time.time()) and not select.select([qemu], [], [], 0.05)[0]:
+                entry["last_seen"] = before
+            entry["gone"] = time.time()
+
+        in_background(watch)
+        return entry
+
+    def enrol_linux(self, draw, guest, labels, _):
+        """Boots it outside Ferry, on the emptiest host in service, and enrols it as it runs."""
+        hosts = [host["id"] for host in self.hosts.values() if host["state"] == "in_service"]
+        used = lambda host: sum(vm["memory_mib"] for vm in self.guests_on(host))
+        if not (domain := hosts and self.start_domain(guest, min(hosts, key=used))):
+            return False
+        self.fleet.tenants.serve(guest, lambda: self.over.is_set() or domain["gone"])
+        request = {"hosts": domain["host"], "domains": guest.name, "labels": labels}
+        patience = time.time() + 60
+        while not domain["gone"] and time.time() < patience:
+            for _ in range(draw.choice([1, 2])):
+                self.insist(draw, "enrol", "enrolments", guest.name, request)
+            time.sleep(1 + draw.random())
+            if self.show(draw, "vm", guest.name).get("state") in ("running", "migrating"):
+                return True
+        domain["destroyed"] = time.time()
+        with self.busy[domain["host"]]:
+            self.fleet.hosts[domain["host"]].libvirt.virsh("destroy", guest.name)
+        return False
 
     def park(self):
         """Books a move for tomorrow for each of some hundreds of idle guests."""
@@ -1829,9 +1874,12 @@ class Recorder:
         )
         clients += map(
             self.spawn,
-            [self.latecomer] * ("late_request" in self.extras)
-            + [self.real_tenant] * 2 * ("real_vms" in self.extras),
+            [self.latecomer] * ("late_request" in self.extras),
         )
+        for extra, bring in (("real_vms", self.create_linux), ("enrolled", self.enrol_linux)):
+            clients += [
+                self.spawn(self.keep_linux, bring) for _ in range(2 * (extra in self.extras))
+            ]
         end = time.time() + minutes * 60
         while time.time() < end:
             self.storm(min(STORM_S, max(5, end - time.time())))

@@ -13,7 +13,7 @@ from tests.promises.history import (
     standing,
 )
 from tests.promises.judging import RULES
-from tests.promises.rules import guests, jobs, rolls
+from tests.promises.rules import enrolments, guests, jobs, rolls
 
 LIES = collections.defaultdict(list)
 
@@ -495,6 +495,34 @@ lie(163)(
     )
 )
 lie(169)(lambda h: ((run, {"given": ["", ""]}) for run in h.patches))
+lie(enrolments.a_host_with_a_domain_is_not_safe)(
+    lambda h: (
+        (view.item, {"state": "safe_to_reboot"})
+        for domain in h.entries["domain"]
+        for view in h.views["host"][domain["host"]]
+        if domain["began"] + enrolments.NOTICED_S < view.asked
+    )
+)
+lie(enrolments.an_enrolled_qemu_runs_until_its_guest_leaves)(
+    lambda h: (
+        (domain, {"last_seen": domain["began"], "gone": domain["began"] + 0.1})
+        for domain in h.entries["domain"]
+    )
+)
+lie(enrolments.a_domain_becomes_one_guest)(
+    lambda h: (
+        (view.item, {"uid": "another"})
+        for domain in h.entries["domain"]
+        for view in views(h, "vm", id=domain["vm"], state="running")
+    )
+)
+lie(enrolments.an_enrolment_takes_only_its_domain)(
+    lambda h: (
+        (item, {"domain": "another"})
+        for call in filter(done, h.calls["enrol"])
+        for item in call["answer"]["items"]
+    )
+)
 
 
 def is_caught(record, check, changes, honest):
@@ -525,4 +553,4 @@ def try_all(records):
                 )
             missed += verdict == "NOT caught"
             print(f"P{number} {check.__name__}, lie {index}: {verdict}")
-    return int(missed > 0 or any(not LIES[number] for number, *_ in RULES))
+    return int(missed > 0 or any(not (LIES[check] or LIES[number]) for number, check, _ in RULES))

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Makes twenty runs that together use every scene, five at a time, and then judges them together.
+# Makes 22 runs that together use every scene, five at a time, and then judges them together.
 # usage: tests/promises/whole_check.sh NUMBER FOLDER, after ./dev build programs
 # Each NUMBER gives other seeds. FOLDER gets the records and the logs.
 set -euo pipefail
@@ -30,6 +30,8 @@ done <<'RUNS'
 11 postcopy defaults,old_store,wrong_cell,lost_store
 16 hybrid many_jobs,long_hang
 4 postcopy real_vms,late_request
+12 hybrid defaults,enrolled,lost_store
+13 postcopy enrolled
 6 postcopy defaults,grey,policies,crowd
 7 hybrid defaults,mixed,real_vms
 10 hybrid defaults,policies,dead_pair,dead_source --without declare_dead

@@ -26,9 +26,8 @@ def a_refusal_changes_nothing(h):
             last = h.views["job"][job][-1].item
             if len(last.get("cells", [])) < 2 or h.moves_of(job) and last["state"] == "completed":
                 yield "a refused job was started", f"{job} at {h.at(calls[0]['asked'])}: {calls[0]['answer']}"
-    for name in each(
-        h, (name for name in h.requests if all(map(refused, h.calls["create", name])))
-    ):
+    created = {call["subject"] for call in h.calls["create"]}
+    for name in each(h, (name for name in created if all(map(refused, h.calls["create", name])))):
         asked_again = [c for c in h.whole.calls["create", name] if not refused(c)]
         if h.lives[name] and not any(c["asked"] < h.lives[name][0]["created"] for c in asked_again):
             yield "a refused guest was created", f"{name} at {h.at(h.lives[name][0]['created'])}"
