@@ -33,7 +33,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (660)
+## Fixed (661)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -677,6 +677,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-linux-never-boots](suite-linux-never-boots.md) | the lab's Linux guest now and then hung as it booted |
 | [suite-members-databases-differ](suite-members-databases-differ.md) | a reproducer waited for a checkpoint that could never be so large |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
+| [suite-record-on-a-disk-adds-waits](suite-record-on-a-disk-adds-waits.md) | a unit test's guest counted waits for its own record |
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
 | [black-hole-for-bulk-lanes-is-never-left](transport-black-hole-for-bulk-lanes-is-never-left.md) | a split guest stayed on a path that dropped its bulk lanes' large packets |
 | [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |

@@ -100,7 +100,7 @@ def is_parked(item):
 
 def slim(op, answer):
     """Drops the figures that no rule reads, and of what is parked keeps only the number."""
-    if "items" in answer:
+    if "items" in answer and op != "enrol":
         items = [item for item in answer["items"] if not is_parked(item)]
         answer = answer | {"items": items, "parked": len(answer["items"]) - len(items)}
     keys = {"migration": MOVE_KEYS, "job": JOB_KEYS, "event": EVENT_KEYS}.get(

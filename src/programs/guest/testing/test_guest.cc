@@ -72,7 +72,8 @@ TestGuest::TestGuest(Shape shape, const std::string& workload,
                    shape.pages * kPageBytes)),
       page_log_(sized(::memfd_create("page-log", MFD_CLOEXEC),
                       memory::PageLog::size_bytes(shape.pages))) {
-  std::string folder = std::filesystem::temp_directory_path() / "ferry-guest-XXXXXX";
+  // On a disk, each writeback of the record would make the vCPUs wait for its page.
+  std::string folder = "/dev/shm/ferry-guest-XXXXXX";
   FERRY_CHECK(::mkdtemp(folder.data()) != nullptr);
   folder_ = folder;
   spawn(workload);
