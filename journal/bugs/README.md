@@ -33,7 +33,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (661)
+## Fixed (666)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -174,16 +174,19 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-opposite-orders-go-by-clocks](cells-opposite-orders-go-by-clocks.md) | an uncordon could undo a later cordon that another cell had taken |
 | [cells-orders-stay-behind](cells-orders-stay-behind.md) | what an operator had confirmed was lost when a host changed its cell |
 | [cells-restored-guest-is-listed-twice](cells-restored-guest-is-listed-twice.md) | after a restore, a running guest was also listed as presumed lost, in another cell |
+| [cells-restored-job-awaits-a-merged-cell](cells-restored-job-awaits-a-merged-cell.md) | a restored roll was held for ever, since one of its cells had been merged away |
 | [cells-restored-move-leaves-a-ghost](cells-restored-move-leaves-a-ghost.md) | a backup from mid-move lists a host and a guest twice, if that host has since changed its cell |
 | [cells-restored-move-of-a-deleted-guest](cells-restored-move-of-a-deleted-guest.md) | a backup from mid-move lists a host twice, if it has changed its cell and the guest has been deleted |
 | [cells-retired-host-is-not-released](cells-retired-host-is-not-released.md) | a retired host that was listed in another cell was never heeded there |
 | [cells-retried-failure-stays-behind](cells-retried-failure-stays-behind.md) | a retried host's failure was forgotten when it changed its cell |
 | [cells-second-restore-lists-a-guest-twice](cells-second-restore-lists-a-guest-twice.md) | after two restores and a change of cell, one guest is listed twice |
+| [cells-shared-guest-is-listed-twice](cells-shared-guest-is-listed-twice.md) | a guest was listed twice for good after one end of its move had changed cells |
 | [cells-slip-undoes-a-later-cordon](cells-slip-undoes-a-later-cordon.md) | after a slip in one controller's hosts file, the next election undid a later cordon or uncordon |
 | [cells-unlisted-host-returns](cells-unlisted-host-returns.md) | a host that was taken out of the hosts file was shown again by its first cell |
 | [cli-abort-says-too-late](cli-abort-says-too-late.md) | `ferry migration abort` said that the guest had been handed over, of a move that was aborted or lost |
 | [cli-empty-flag](cli-empty-flag.md) | an empty flag lifted a restriction |
 | [cli-empty-list-of-hosts](cli-empty-list-of-hosts.md) | a list that named no host let a filter choose among all |
+| [cli-enrolment-that-worked-exits-with-1](cli-enrolment-that-worked-exits-with-1.md) | `ferry enrol` called an enrolled domain a failure while its host was silent |
 | [cli-explain-advises-moving-a-lost-guest](cli-explain-advises-moving-a-lost-guest.md) | `ferry migration explain` advised moving a guest that was lost |
 | [cli-filter-of-a-change](cli-filter-of-a-change.md) | a command that changes things took a list's filter and ignored it |
 | [cli-inventory-counts-what-is-gone](cli-inventory-counts-what-is-gone.md) | the inventory had guests that had shut down and hosts that were dead |
@@ -215,6 +218,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [dashboard-click-acts-on-something-else](dashboard-click-acts-on-something-else.md) | a click could resume a job, pause another, or retry a second host |
 | [dashboard-lost-guest-stayed](dashboard-lost-guest-stayed.md) | a move's page said that a lost guest had stayed on its host |
 | [dashboard-pause-gives-no-sign](dashboard-pause-gives-no-sign.md) | a button did not show that it waited, and its error outlasted the outage |
+| [dashboard-repeats-a-resume](dashboard-repeats-a-resume.md) | one press of Resume was carried out twice, and undid a later pause |
 | [dashboard-start-all-the-same](dashboard-start-all-the-same.md) | the dashboard's "Start all the same" was always refused |
 | [dashboard-start-follows-an-old-plan](dashboard-start-follows-an-old-plan.md) | Start moved a guest under the words "No guest would move" |
 | [dashboard-wrong-words](dashboard-wrong-words.md) | several pages misread a right answer |
@@ -239,6 +243,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [events-lack-a-confirmed-request](events-lack-a-confirmed-request.md) | one controller's events lacked what another had shown |
 | [events-moves-push-out-the-audit-trail](events-moves-push-out-the-audit-trail.md) | a large roll pushed out the entry of who began it, and fewer events were kept than asked |
 | [events-old-leader-has-the-last-word](events-old-leader-has-the-last-word.md) | a move's last event was `preparing`, after `aborted` |
+| [events-restore-keeps-a-concern-from-the-pager](events-restore-keeps-a-concern-from-the-pager.md) | a concern that a backup had as open was never paged again |
 | [events-verified-guest-is-deleted-twice](events-verified-guest-is-deleted-twice.md) | a guest that had been verified got two `deleted` events |
 | [files-unreadable-counts-as-absent](files-unreadable-counts-as-absent.md) | four more places took an unreadable file for an absent one, or did not sync |
 | [fleet-gauge-safe-in-mid-patch](fleet-gauge-safe-in-mid-patch.md) | an agent's gauge called its host safe to reboot while its patch command ran |

@@ -64,14 +64,17 @@ async function dated(): Promise<Record<string, string>> {
   return { "Ferry-Sent-After": clock };
 }
 
+export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 const latestChanges = new Map<string, symbol>(); // by subject
 
 /**
  * A request on a connection that was idle while its subject changed looks like a late one, and is
  * refused. We are still waiting for it, so it is sent again, unless this tab has asked for
- * another change of that subject since: a new date would let it undo that one.
+ * another change of that subject since: a new date would let it undo that one. Every copy has
+ * the same key, since the browser too repeats a request whose connection breaks.
  */
-export async function post<Answer>(path: string, body = {}, headers = {}) {
+export async function post<Answer>(path: string, body = {}, key = newKey()) {
   const [subject, turn] = [path.slice(0, path.lastIndexOf("/")), Symbol()];
   latestChanges.set(subject, turn);
   for (let tries = 1; ; tries++) {
@@ -81,7 +84,7 @@ export async function post<Answer>(path: string, body = {}, headers = {}) {
       return await request<Answer>(path, {
         method: "POST",
         body: JSON.stringify(body),
-        headers: { "Content-Type": "application/json", ...date, ...headers },
+        headers: { "Content-Type": "application/json", "Idempotency-Key": key, ...date },
       });
     } catch (error) {
       const overtaken = error instanceof ApiError && error.message.includes("overtaken this one");

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { type ApiError, post } from "../api/client";
+import { type ApiError, newKey, post } from "../api/client";
 import { useAge } from "../api/poll";
 import type { Job, JobRequest, Plan } from "../api/types";
 import { bytes, count, duration, mebibytes, sentence } from "../model/format";
@@ -112,8 +112,7 @@ export function NewJob({ mayChange }: { mayChange: boolean }) {
     setProblem("");
     setTried(undefined);
     try {
-      const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-      setTried({ request, edits, key, ...(await planFor(request)) });
+      setTried({ request, edits, key: newKey(), ...(await planFor(request)) });
     } catch (error) {
       setProblem(`${sentence((error as ApiError).message)}.`);
     }
@@ -139,7 +138,7 @@ export function NewJob({ mayChange }: { mayChange: boolean }) {
     if (!seen.mayHaveStarted && !(await stillHolds(seen))) return;
     try {
       const asked = plan.fits ? request : { ...request, must_fit: false };
-      const job = await post<Job>("/jobs", asked, { "Idempotency-Key": key });
+      const job = await post<Job>("/jobs", asked, key);
       location.hash = link(`jobs/${job.id}`);
     } catch (error) {
       const { message, unsure } = error as ApiError;

@@ -19,6 +19,9 @@ void add_plan_commands(Command& program);
 void add_key_commands(Command& program);
 void add_complete_command(Command& program);
 
+// A silent host's guest may yet turn out to have started, or not.
+bool has_left_creation(const Json& vm);
+
 // Shows a job's progress until it ends. Succeeds only if it completed and lost no guest.
 Exit watch_job(Client& client, const std::string& id);
 

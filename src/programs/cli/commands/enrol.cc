@@ -15,8 +15,7 @@ Row enrolment_row(const Json& item) {
 // Only a domain's host can tell whether Ferry could move it.
 void await_enrolment(Client& client, Json& item) {
   const std::string path = path_of("vms", text(field(item, "vm"), "uid"));
-  const Json vm =
-      client.wait_for(path, [](const Json& now) { return text(now, "state") != "creating"; });
+  const Json vm = client.wait_for(path, has_left_creation);
   const std::string state = text(vm, "state");
   boost::json::object& fields = item.as_object();
   fields["vm"] = vm;

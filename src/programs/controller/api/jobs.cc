@@ -130,6 +130,13 @@ void steer_job(api::Command::CommandCase kind, const CallPtr& call) {
     if (command.has_resume_job() && !job.resume_after().empty() && earlier.empty()) {
       return call->refuse(409, "job " + call->id + " would halt again, as " + job.resume_after());
     }
+    const auto leadership = call->parts.services.election.leadership();
+    for (const std::string& cell : job.cells()) {
+      if (!command.has_resume_job() || !leadership->former_cells.contains(CellId(cell))) continue;
+      return call->refuse(409, fmt::format("job {} has a part in cell {}, which has been removed. "
+                                           "Cancel it, and submit a new job",
+                                           call->id, cell));
+    }
     command.set_steering(earlier.empty()
                              ? next_steering(job_parts_in(found), command.has_pause_job())
                              : std::ranges::min(earlier, {}, &api::Job::steering).steering());

@@ -211,6 +211,14 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
   if (!stays) return fail(stays.error());
   Arrivals arrivals;
   std::map<CellId, Guests> guests;
+  const auto read_guests = [&](const CellId& other) -> Result<> {
+    if (guests.contains(other)) return {};
+    Result<Guests> found = guests_in(store, other);
+    if (!found) return fail(found.error());
+    for (const records::Vm& guest : found->all) arrivals.other_guests.insert(guest.spec().vm());
+    guests[other] = std::move(*found);
+    return {};
+  };
   for (const auto& [name, its_stays] : *stays) {
     arrivals.hosts.insert(name);
     records::Record& record = all["host/" + name];
@@ -241,11 +249,7 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
       }
       (*ours.mutable_taken_from())[stay.cell.value] = stay.written_at;
       if (is_superseded) continue;
-      if (!guests.contains(stay.cell)) {
-        Result<Guests> found = guests_in(store, stay.cell);
-        if (!found) return fail(found.error());
-        guests[stay.cell] = std::move(*found);
-      }
+      if (auto read = read_guests(stay.cell); !read) return fail(read.error());
       const bool is_return = taken_at(stay.record, cell) > taken_at(before, stay.cell);
       const Result<> taken =
           take_guests(store, name, guests[stay.cell], cells, is_return, all, changes);
@@ -253,6 +257,11 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
     }
     // After its guests, in case the write is cut short.
     if (has_news) changes.push_back({"host/" + name, record.SerializeAsString()});
+  }
+  for (const auto& [name, its_stays] : *stays) {
+    for (const Stay& stay : its_stays) {
+      if (auto read = read_guests(stay.cell); !read) return fail(read.error());
+    }
   }
   return arrivals;
 }

@@ -1,0 +1,19 @@
+# cells-shared-guest-is-listed-twice: a guest was listed twice for good after one end of its move had changed cells
+
+**Fixed.** Found by an independent check of the operator's tools, by a model.
+
+**How it showed.** A source that kept a lost guest's image was given to another cell. That guest was then `lost` in one cell and `migrating` in the other, and no command could name it, so the host was never safe.
+Either end of a move under way did the same to a running guest, which was also paged as presumed lost.
+
+**Cause.** A leader took in a move, with its guest and its other end, from one end's report, though the hosts file had the other end in another cell.
+
+**Fix.** A leader does not hear a host while it shares a guest that the leader does not know with a host of another cell. A concern names the guest. The two agents finish their move by themselves, and the host is then heard.
+A leader whose own guest has moved to another cell's host steps down, and the next sets that guest aside.
+A first draft went only by the moves in a report, and failed two forms: a kept image names no move, and nor does a guest that a new agent has only just found. So an image that does not simply run also counts, if the host's old cell has that guest.
+For a lost guest, the operator gives the host back and deletes the guest.
+
+**Also considered.** To strip such a move from the report would have the new cell call a guest lost as it leaves. To keep the host in its old cell until it is free would need every controller to route hosts by the store, and not by the file.
+
+**Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix.
+
+**Cost.** Until then the host's other guests are `unknown`. Each move in a report costs one lookup in the hosts file, and a new leader reads the guests of each cell from which it has a host.
