@@ -85,3 +85,7 @@ These were read in the code, or seen in passing. None has been followed up, and 
 ## A loss whose host is away at a restore
 *2027-01-09* A fix for `restore_erases_a_reported_loss leaving untold` had other hosts keep their cell's losses. It was undone, since an independent check, by a model, showed a worse bug: a rack that returned in another cell brought a deleted guest back as lost.
 Asking whether the dead host had changed cells mended only five runs of ten, probably because its neighbours can report first. The next attempt should ask that of each host that tells of the loss.
+
+## A booked evacuation closes its hosts at once
+*2027-01-09* An independent check of clients' records, by a model, held that against P62, since such a job also completes at once if its hosts are empty.
+We left it. The job starts no move, and closing is what keeps the hosts from gaining guests that its rehearsal and notices did not count. Every release has done so. openapi.yaml now says it.

@@ -673,7 +673,7 @@ components:
         destination_selector: {type: string}
         urgent: {type: boolean, description: "For evacuate: go first, and take the hosts from any rolling job"}
         must_fit: {type: boolean, default: true, description: "Refuse with 422, unless every guest has a place"}
-        not_before: {type: number}
+        not_before: {type: number, description: "It starts no move or patch before then. An evacuation closes its hosts at once, so that they gain no guests"}
         not_after: {type: number, description: "It halts then, and aborts its moves that have not handed over. A roll begins no patch that it expects to end later"}
         canary_hosts: {type: integer, default: 1, description: "For rolling, as are those below. docs/guides/rolls.md explains them"}
         soak_s: {type: integer, default: 600}
