@@ -8,7 +8,7 @@
 
 **Fix.** It also waits if it sees a store that its recovery did not replace, and that runs on a member or is on two disks. It says how to join that store, or to replace it.
 
-By reading, a store that worked on one member alone, and whose etcd has stopped, still looks like one that never started. That was not run.
+That [was not enough](store-restored-member-wipes-a-waiting-store.md).
 
 **Test.** `late_restored_member_wipes_the_store`, also with `earlier`.
 

@@ -2,6 +2,7 @@
 
 s0 and s2 vote and confirm writes. Both stop, and only s0 returns, so it waits. s1 reaches s0, and yet starts a second store from the backup.
 Breaks P15, and store.md ("only one of those that can reach each other starts"). With `control` s2 returns before s1 starts.
+With `unlabelled` the label on s0's disk is damaged too.
 Cause: has_begun_unreplaced_store (store_member/member.cc) takes a store on one idle disk for one that never started.
 """
 
@@ -25,6 +26,8 @@ def check():
     until(lambda: '"event":"voting"' in store.log("s2").read_text(), "s2 to vote", 60)
     store.write("s0")
     store.kill("s0", "s2")
+    if "unlabelled" in sys.argv:
+        (store.disk("s0") / "current/store").write_text("damaged")
     store.start("s0", *(["s2"] if "control" in sys.argv else []))
     until(lambda: "s0 waiting" in states(store), "s0 to wait", 60)
     store.start("s1")

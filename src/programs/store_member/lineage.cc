@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "base/clock.h"
@@ -35,6 +36,11 @@ Lineage every_store_known_to(const std::vector<MemberStatus>& members) {
     stores.insert(member.lineage().begin(), member.lineage().end());
   }
   return stores;
+}
+
+uint64_t latest_store_known_to(const MemberStatus& disk) {
+  return disk.store() != 0 || disk.lineage().empty() ? disk.store()
+                                                     : std::ranges::max(disk.lineage());
 }
 
 uint64_t add_new_store(Lineage& lineage) {

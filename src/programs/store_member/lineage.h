@@ -26,6 +26,9 @@ Lineage lineage_from_text(std::string_view text);
 Lineage lineage_of(uint64_t store, const std::vector<MemberStatus>& members);
 // The stores of these members, and all that those have replaced.
 Lineage every_store_known_to(const std::vector<MemberStatus>& members);
+// A disk that has lost its label is of the latest store in its lineage, or of one that 0.3 made
+// since.
+uint64_t latest_store_known_to(const MemberStatus& disk);
 
 // Adds the number of a store that replaces all of these, and returns it. It is above theirs, and at
 // least the Unix time in milliseconds, since release 0.3 goes by the numbers alone.
