@@ -10,4 +10,4 @@
 
 **Test.** `init_stops_updating_a_client_file` in four forms. The two without `edited` failed before.
 
-**Cost.** An address that an operator has added to a file of 0.4 is dropped once, as 0.4 did at each run.
+**Cost.** It [dropped an address](cli-init-drops-an-added-controller.md) that an operator had added to a file of 0.4.

@@ -21,9 +21,10 @@ def check():
     ferry("init", folder, "--controller", "c0=127.0.0.1")
     text = file.read_text().replace("controllers = [", f"controllers = [{ADDED}, ")
     file.write_text(text if "control" in sys.argv else re.sub(r"\n#.*", "", text))
-    ferry("init", folder, "--controller", "c0=127.0.0.1")
-    if ADDED not in file.read_text():
-        return "admin.toml has lost the address that its operator added"
+    for controller in "c0=127.0.0.1", "c1=127.0.0.2":
+        ferry("init", folder, "--controller", controller)
+        if ADDED not in file.read_text():
+            return "admin.toml has lost the address that its operator added"
 
 
 main(check)

@@ -109,18 +109,41 @@ std::string with_checksum(const std::string& line) {
                      crc.checksum(), line);
 }
 
+std::string list_of_controllers(const auto& urls) {
+  return fmt::format("controllers = [{}]", fmt::join(urls, ", "));
+}
+
+// Until 0.4 a list had no checksum. It counts as edited if it lacks a former URL. One that has
+// others too keeps them, since the operator may have added them, and so gets no checksum.
+std::string update_old_list(const fs::path& file, const std::string& line,
+                            const std::set<std::string>& former_urls,
+                            const std::set<std::string>& urls) {
+  static const std::regex quoted(R"("[^"]*")");
+  std::vector<std::string> listed(std::sregex_token_iterator(line.begin(), line.end(), quoted), {});
+  const auto is_listed = [&](auto& url) { return std::ranges::count(listed, url) > 0; };
+  if (line != list_of_controllers(listed) || !std::ranges::all_of(former_urls, is_listed)) {
+    return "\n" + line + "\n";
+  }
+  std::erase_if(listed,
+                [&](auto& url) { return former_urls.contains(url) && !urls.contains(url); });
+  for (const std::string& url : urls) {
+    if (!is_listed(url)) listed.push_back(url);
+  }
+  if (listed.size() == urls.size()) return with_checksum(list_of_controllers(urls));
+  for (const std::string& url : listed) {
+    if (urls.contains(url)) continue;
+    fmt::print(stderr, "{} keeps {}, which is no controller of this folder.\n", file.string(), url);
+  }
+  return "\n" + list_of_controllers(listed) + "\n";
+}
+
 // In a file that is there, it changes only the list of controllers, and only if nobody has edited
-// that. Until 0.4 there was no checksum, so such a list counts as edited if it lacks a former URL.
+// that.
 void write_client_files(const fs::path& folder, const std::set<std::string>& former_urls,
                         const std::vector<Server>& named) {
   static const std::regex form(R"((\n# `ferry init` updates .*)?\n(controllers = \[.*\])\n)");
-  const std::string lines =
-      with_checksum(fmt::format("controllers = [{}]", fmt::join(controllers_urls(folder), ", ")));
-  const auto is_unedited = [&](const std::smatch& list) {
-    const auto is_listed = [&](auto& url) { return list.str(2).find(url) != std::string::npos; };
-    return list[1].matched ? list.str() == with_checksum(list.str(2))
-                           : std::ranges::all_of(former_urls, is_listed);
-  };
+  const std::set<std::string> urls = controllers_urls(folder);
+  const std::string lines = with_checksum(list_of_controllers(urls));
   for (const auto& [name, role] : kFirstTokens) {
     const fs::path file = folder / (name + ".toml");
     const std::string before = text_if_present(file);
@@ -130,8 +153,13 @@ void write_client_files(const fs::path& folder, const std::set<std::string>& for
           "# For `ferry --config`. Paths are relative to this file."
           "{}ca-file = \"ca.pem\"\ntoken-file = \"{}.token\"\n",
           lines, name);
-    } else if (std::smatch list; std::regex_search(before, list, form) && is_unedited(list)) {
-      text.replace(list.position(), list.length(), lines);
+    } else if (std::smatch list; std::regex_search(before, list, form)) {
+      if (!list[1].matched) {
+        text.replace(list.position(), list.length(),
+                     update_old_list(file, list.str(2), former_urls, urls));
+      } else if (list.str() == with_checksum(list.str(2))) {
+        text.replace(list.position(), list.length(), lines);
+      }
     }
     if (text != before) must(write_file_durably(file, text, Readers::kEveryone));
     for (const Server& controller : named) {
