@@ -6,7 +6,6 @@
 - A model guest once ended on its source in a pre-copy, before any fault, on a machine at a load of 700 whose process ids wrapped about every minute. It wrote nothing, the kernel killed nothing for memory, and its agent logged no order or damage. Its record shows that it had finished its last access, and its sandbox refuses calls without killing. So a signal from outside is likely, but not proven. One rig could kill another test's guest by a stale id, and no longer can. The agent now names the signal in the reason for a death.
 - `ferry plan` and a dry run once disagreed for about 3 s after a silent host had returned. An inventory does not say that a host is still distrusted.
 - A cell that waits for a silent libvirt should now [pass its turn](bugs/rolls-silent-rack-stops-later-cells.md). That was not run.
-- `ferry-check-config` can't see flags in a unit's drop-in, so it refuses a file that leaves a required key to such a flag.
 - A run that reboots its host, arranges a second reboot and exits would be caught if every run had to print that no reboot is pending. We chose to keep 0.3's rebooting commands working.
 - A bricked host is set aside, and not blamed on its patch, inside a true outage of its rack, or by a new leader if all its neighbours were long silent. The roll halts either way.
 - An enrolled VM with `<numatune placement='auto'>` is bound only from its first move on.

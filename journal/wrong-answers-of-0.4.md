@@ -24,7 +24,7 @@
 | | **Run** |
 | A define on a waiting copy stays behind | Real: [define-on-a-waiting-copy](bugs/libvirt-define-on-a-waiting-copy.md) |
 | A restored roll misjudges reboots | A host that is heard late [is not failed](open-leads.md#settled). That a crash before a planned reboot is forgiven was not run |
-| `ferry-check-config` misses a drop-in's flags | Real. Given an `agent.toml` with no `memory-mib`, it exits with 2 and names that option. Nothing is replaced, and the key can go in the file. Not changed |
+| `ferry-check-config` misses a drop-in's flags | Real. Given an `agent.toml` with no `memory-mib`, it exits with 2 and names that option. [Fixed](bugs/config-check-overlooks-a-drop-in.md) |
 | | **Neither fixed nor run** |
 | A destroy shows as `lost` if libvirtd dies before it has reached QEMU's monitor | |
 | An enrolled domain that left just before its host died is called lost | |

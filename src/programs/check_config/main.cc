@@ -2,10 +2,12 @@
 // runs it before an upgrade, so that no service is stopped that could not start again.
 #include <fmt/format.h>
 
+#include <CLI/CLI.hpp>
 #include <array>
 
 #include "io/net/own_credentials.h"
 #include "programs/agent/options.h"
+#include "programs/check_config/unit.h"
 #include "programs/cli/exit.h"
 #include "programs/controller/options.h"
 #include "programs/controller/services/files.h"
@@ -15,13 +17,15 @@
 namespace ferry {
 namespace {
 
+using Words = std::vector<std::string>;
+
 constexpr int kMistake = 2;
 
 // The parsers print their own errors.
-auto parse_with(auto parse_options, const std::filesystem::path& file) {
-  std::string program = "ferry-check-config";
-  std::string flag = "--config=" + file.string();
-  std::array arguments{program.data(), flag.data()};
+auto parse_with(auto parse_options, Words flags) {
+  flags.insert(flags.begin(), "ferry-check-config");
+  std::vector<char*> arguments;
+  for (std::string& flag : flags) arguments.push_back(flag.data());
   return parse_options(arguments.size(), arguments.data());
 }
 
@@ -34,16 +38,28 @@ bool check_keys(const std::filesystem::path& folder, const std::string& kind) {
   return is_sound(net::load_own_credentials(kind, folder));
 }
 
-bool check_agent(const std::filesystem::path& file) {
-  const auto parsed = parse_with(agent::parse_options, file);
+bool check_agent(const std::filesystem::path&, const Words& flags) {
+  const auto parsed = parse_with(agent::parse_options, flags);
   const auto* options = std::get_if<agent::Options>(&parsed);
   return options != nullptr && check_keys(options->tls_dir, "host");
 }
 
-bool check_store(const std::filesystem::path& file) {
+bool check_store(std::filesystem::path file, const Words& flags) {
+  store_member::StoreSettings given;
+  Words members;
+  CLI::App app;
+  app.allow_extras();
+  app.add_option("--config", file);
+  app.add_option("--tls-dir", given.tls_dir);
+  app.add_option("--data-dir", given.data_dir);
+  app.add_option("--member", members);
   try {
-    store_member::read_settings(file);
+    app.parse(Words(flags.rbegin(), flags.rend()));
+    store_member::read_settings(file, given, members);
     return true;
+  } catch (const CLI::ParseError& error) {
+    fmt::print(stderr, "ferry-store: {}\n", error.what());
+    return false;
   } catch (const cli::CommandError& error) {
     const bool names_file = error.why.starts_with(file.string());
     fmt::print(stderr, "{}{}\n", names_file ? "" : file.string() + ": ", error.why);
@@ -51,8 +67,8 @@ bool check_store(const std::filesystem::path& file) {
   }
 }
 
-bool check_controller(const std::filesystem::path& file) {
-  const controller::Options options = parse_with(controller::parse_options, file);
+bool check_controller(const std::filesystem::path&, const Words& flags) {
+  const controller::Options options = parse_with(controller::parse_options, flags);
   controller::OwnConcerns concerns;
   controller::HostKeys host_keys("", concerns);
   const std::array verdicts{check_keys(options.tls_dir, "controller") &&
@@ -67,13 +83,15 @@ bool check_controller(const std::filesystem::path& file) {
 
 int check_folder(const std::filesystem::path& folder) {
   int exit_code = 0;
-  for (const auto& [name, check] :
-       {std::pair("agent.toml", &check_agent), std::pair("store.toml", &check_store),
-        std::pair("controller.toml", &check_controller)}) {
-    std::error_code error;
-    const bool is_absent = !std::filesystem::exists(folder / name, error) && !error;
-    if (!is_absent && !check(folder / name)) exit_code = kMistake;
-  }
+  const auto check_service = [&](const std::string& service, const auto& check) {
+    const std::filesystem::path file = folder / (service + ".toml");
+    if (std::error_code error; !std::filesystem::exists(file, error) && !error) return;
+    const Result<Words> flags = flags_of_service("ferry-" + service, file);
+    if (!is_sound(flags) || !check(file, *flags)) exit_code = kMistake;
+  };
+  check_service("agent", check_agent);
+  check_service("store", check_store);
+  check_service("controller", check_controller);
   return exit_code;
 }
 
