@@ -33,6 +33,26 @@ TEST_F(Clones, ALeaderThatHasNeverHeardTheHostKnowsItsBoard) {
   EXPECT_FALSE(refuses_a_boot_on(""));
 }
 
+TEST_F(Clones, ABackupsRecordYieldsOnlyToABootThatAStoreHasRecorded) {
+  rig.create("guest", "r0h0", 512);
+  rig.run(2s);
+  host.cut = true;
+  ++rig.store_id;
+  rig.elect();
+  wire::Report mended = host.self;
+  mended.set_incarnation(mended.incarnation() + 1000);
+  mended.set_board("second");
+  ASSERT_FALSE(rig.cell->may_be_a_clone(mended));  // it has yet to be asked for its past
+  rig.cell->handle_connected(HostId("r0h0"), rig.now);
+  rig.cell->handle_report(mended, rig.now);
+  mended.set_highest_term(2);
+  mended.set_orders_sequence(1000);
+  mended.mutable_past()->set_recorded_boot(host.self.incarnation());
+  EXPECT_TRUE(rig.cell->may_be_a_clone(mended));
+  mended.mutable_past()->set_recorded_boot(mended.incarnation());
+  EXPECT_FALSE(rig.cell->may_be_a_clone(mended));
+}
+
 TEST_F(Clones, OnlyAHostWithNoVmMayChangeItsBoard) {
   rig.run(2s);
   EXPECT_FALSE(refuses_a_boot_on("second"));

@@ -66,6 +66,7 @@ class Observer {
   const Host& host_named(const std::string& name);  // a placeholder, if it is new
   const Vm& add_vm(const wire::VmSpec& spec, Place place);
   const Migration& add_migration(const wire::MigrationSpec& spec, bool has_guest);
+  bool would_believe(const Host& host, const wire::Report& report) const;
   void note_boot(const Host& host, const wire::Report& report);
   void note_death(const Host& host, Liveness death);
   void touch_guests_in_doubt();
