@@ -27,7 +27,7 @@ def check():
         wanted = ["localhost", "127.0.0.2"]
     shutil.rmtree(folder / "controllers" / "c1")
     said = ferry("init", folder, "--controller", "c2=127.0.0.3").stderr
-    if ("admin.toml keeps https://127.0.0.2" in said.replace('"', "")) != ("old" in sys.argv):
+    if ("admin.toml keeps https://127.0.0.2" in said.replace('"', "")) != (sys.argv[1:] == ["old"]):
         return f"init said: {said!r}"
     if (listed := re.findall(r"https://([\w.]+)", file.read_text())) != wanted:
         return f"admin.toml lists {listed}, and not {wanted}"
