@@ -13,3 +13,5 @@
 **Tests.** `fresh_copy_undoes_a_withdrawal` in three forms, which all failed before, and withdrawals_test.cc. `returning_controller_shuts_out_a_new_token` guards new tokens.
 
 **Cost.** An `--undo`, or a token that is put back, must reach every running controller. One that returns with a list from before an `--undo` has that key refused again, and `files_differ` is raised. A heartbeat has up to 1,024 withdrawals of 8 bytes, one for each role of a token. A start takes one more read of the store.
+
+**What that read showed.** `returning_controller_takes_a_removed_token` failed, since the API checked tokens before the first heartbeat, and the read had widened that gap. Requests now wait for the first heartbeat, until 2 s after the start. If there has been none by then, changes get 503.

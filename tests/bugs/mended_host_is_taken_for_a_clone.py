@@ -9,7 +9,11 @@ Cause: Observer::may_be_a_clone (core/fleet/observe/observer.cc) trusts the addr
 import signal
 import uuid
 
-from admitted_rig import *
+import sys
+import time
+
+from admitted_rig import CONTROL, back_up, restore, runs_on, state_of
+from fleet import Fleet, credentials, main, until, within
 from promise_scenes import must_ferry
 
 

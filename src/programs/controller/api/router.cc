@@ -13,6 +13,7 @@
 namespace ferry::controller {
 namespace {
 
+constexpr Duration kWaitForTheOthersLists = 2s;
 constexpr size_t kLargestLimit = 10'000;
 
 struct Route {
@@ -141,6 +142,8 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
   const std::string path = request.target.path;
   if (auto file = dashboard_file(request)) return reply->send(std::move(*file));
 
+  // Another controller's list may withdraw the token. Reads can't wait for a store that is down.
+  const bool is_token_in_doubt = !parts_.services.election.has_heard_the_others();
   const Result<User> user = authenticate(*parts_.tokens.get(), request);
   if (!user && path != "/healthz" && path != "/readyz") {
     parts_.services.metrics.count_refusal(Metrics::Refusal::kToken);
@@ -151,6 +154,13 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
   if (auto response = monitoring_.answer(request)) {
     response->headers["Ferry-Clock"] = std::to_string(unix_time() / 1us);
     return reply->send(std::move(*response));
+  }
+  if (is_token_in_doubt && now() < started_at_ + kWaitForTheOthersLists) {
+    const auto timer = std::make_shared<net::Timer>(parts_.loop);
+    return timer->after(20ms, [this, timer, request, reply] { handle(request, reply); });
+  }
+  if (is_token_in_doubt && request.method != "GET") {
+    return reply->send(error_response(503, "the store is out of reach"));
   }
   backdate(request);
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/clock.h"
 #include "io/net/monitoring.h"
 #include "programs/controller/api/call.h"
 
@@ -18,6 +19,7 @@ class Router {
  private:
   const ApiParts& parts_;
   const net::Monitoring monitoring_;
+  const Time started_at_ = now();
 };
 
 }  // namespace ferry::controller
