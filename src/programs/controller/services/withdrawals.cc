@@ -21,10 +21,9 @@ uint64_t start_of(const std::string& mark) {
   return std::strtoull(mark.substr(0, 2 * sizeof(uint64_t)).c_str(), nullptr, 16);
 }
 
-bool withdraws(const Access& other, const Access& own, const std::string& mark) {
+bool withdraws(const Access& other, bool is_newer, const std::string& mark) {
   if (std::ranges::count(other.withdrawn_tokens(), start_of(mark)) > 0) return true;
-  return other.tokens_written_at() > own.tokens_written_at() &&
-         std::ranges::count(other.tokens(), mark) == 0;
+  return is_newer && std::ranges::count(other.tokens(), mark) == 0;
 }
 
 }  // namespace
@@ -151,8 +150,9 @@ void Withdrawals::apply() {
       revoked.insert(lists.revoked_keys().begin(), lists.revoked_keys().end());
     }
     if (other.may_live || is_later_than_a_living_ones(other, &Access::tokens_installed_at)) {
-      std::erase_if(tokens, [&, &own = own_](const auto& token) {
-        return withdraws(lists, own, mark_of(token.first, token.second.role));
+      const bool is_newer = lists.tokens_written_at() > own_.tokens_written_at();
+      std::erase_if(tokens, [&](const auto& token) {
+        return withdraws(lists, is_newer, mark_of(token.first, token.second.role));
       });
     }
     if (other.may_live || sizes == std::pair(tokens.size(), revoked.size())) continue;
