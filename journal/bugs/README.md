@@ -3,17 +3,17 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (17)
+## Open (16)
 | | |
 | --- | --- |
 | [repeat-misses-its-host](api-repeat-misses-its-host.md) | the repeat of an uncordon lifts a later cordon, if its host has changed its cell |
-| [cli-init-drops-an-added-controller](cli-init-drops-an-added-controller.md) | `ferry init` drops an address that the operator added to a client's file of 0.4 |
+| [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
+| [deploy-metrics-need-no-token](deploy-metrics-need-no-token.md) | the ports for metrics answer anybody |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
 | [rescue-awaits-a-forbidden-host](jobs-rescue-awaits-a-forbidden-host.md) | an urgent evacuation waits for a roll whose host its guest may not use |
 | [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
-| [keys-dead-controllers-list-outlasts-a-rollback](keys-dead-controllers-list-outlasts-a-rollback.md) | a wrong list stayed in force after the old files were moved back |
-| [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
 | [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
+| [keys-stolen-key-keeps-its-move](keys-stolen-key-keeps-its-move.md) | a revoked key resumes a move after its host has a new one |
 | [libvirt-dead-keeper-leaves-a-tpm-behind](libvirt-dead-keeper-leaves-a-tpm-behind.md) | a source keeps a VM's TPM if its keeper dies too, and its libvirtd or agent then restarts |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
@@ -21,7 +21,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
 | [rolls-hung-and-vetoed-guests-stop-a-roll](rolls-hung-and-vetoed-guests-stop-a-roll.md) | a host with a hung guest and a vetoed one keeps a roll of width one from all other hosts |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
-| [store-restored-member-wipes-a-waiting-store](store-restored-member-wipes-a-waiting-store.md) | a second restored member replaces a store of which it can reach only one disk |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
 ## Partly fixed (5)
@@ -33,7 +32,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (666)
+## Fixed (673)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -189,6 +188,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-enrolment-that-worked-exits-with-1](cli-enrolment-that-worked-exits-with-1.md) | `ferry enrol` called an enrolled domain a failure while its host was silent |
 | [cli-explain-advises-moving-a-lost-guest](cli-explain-advises-moving-a-lost-guest.md) | `ferry migration explain` advised moving a guest that was lost |
 | [cli-filter-of-a-change](cli-filter-of-a-change.md) | a command that changes things took a list's filter and ignored it |
+| [cli-init-drops-an-added-controller](cli-init-drops-an-added-controller.md) | `ferry init` drops an address that the operator added to a client's file of 0.4 |
 | [cli-inventory-counts-what-is-gone](cli-inventory-counts-what-is-gone.md) | the inventory had guests that had shut down and hosts that were dead |
 | [cli-job-list-leaves-out-the-selector](cli-job-list-leaves-out-the-selector.md) | an evacuation of one rack was listed as "evacuate all" |
 | [cli-leading-zero-is-octal](cli-leading-zero-is-octal.md) | a number with a leading zero was read as octal |
@@ -202,6 +202,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-undo-lifts-another-revocation](cli-undo-lifts-another-revocation.md) | `ferry keys revoke --undo` lifted a second host's revocation |
 | [cli-waiting-command-dies-in-a-rotation](cli-waiting-command-dies-in-a-rotation.md) | a command that waited through a rotation of the authority gave up |
 | [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
+| [config-check-overlooks-a-drop-in](config-check-overlooks-a-drop-in.md) | `ferry-check-config` refused a file that leaves a required key to a unit's drop-in |
 | [config-check-passes-a-bad-file](config-check-passes-a-bad-file.md) | `ferry-check-config` passed files that stop a program |
 | [config-toml-is-read-as-ini](config-toml-is-read-as-ini.md) | a `#` inside quotes cut a command short, and the rest was run |
 | [controller-after-move-command-is-overtaken](controller-after-move-command-is-overtaken.md) | a guest's later moves overtook its after-move command |
@@ -215,6 +216,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [controller-reboot-forgets-a-failed-patch](controller-reboot-forgets-a-failed-patch.md) | a reboot of a controller's machine hid a failed patch |
 | [controller-short-of-descriptors-keeps-a-cell](controller-short-of-descriptors-keeps-a-cell.md) | a controller kept a cell that it could not lead |
 | [controller-short-of-descriptors](controller-short-of-descriptors.md) | a controller aborted if it was out of descriptors as it first led a cell, or heard a host |
+| [controller-with-anothers-keys](controller-with-anothers-keys.md) | two controllers with one name took a cell from each other for ever |
 | [dashboard-click-acts-on-something-else](dashboard-click-acts-on-something-else.md) | a click could resume a job, pause another, or retry a second host |
 | [dashboard-lost-guest-stayed](dashboard-lost-guest-stayed.md) | a move's page said that a lost guest had stayed on its host |
 | [dashboard-pause-gives-no-sign](dashboard-pause-gives-no-sign.md) | a button did not show that it waited, and its error outlasted the outage |
@@ -270,6 +272,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [health-reads-sentences](health-reads-sentences.md) | a roll judged a host by the first words of a failed move's reason |
 | [hosts-bare-qemu-is-safe](hosts-bare-qemu-is-safe.md) | a host was called safe, and patched, under a QEMU that libvirt had not started |
 | [hosts-level-file](hosts-level-file.md) | a host went on reporting a patch level that its file no longer had |
+| [hosts-mended-host-is-taken-for-a-clone](hosts-mended-host-is-taken-for-a-clone.md) | an old record kept a host with a new motherboard out for ever |
 | [hosts-patch-host-reads-two-ids](hosts-patch-host-reads-two-ids.md) | the example `patch-host` skipped a reboot, and failed a healthy host |
 | [hosts-probe-says-off-and-on](hosts-probe-says-off-and-on.md) | a power probe that printed `off` and then `on` had its host called dead |
 | [hosts-reboot-forgets-a-cordon](hosts-reboot-forgets-a-cordon.md) | a host that rebooted while the store was down forgot its cordon |
@@ -368,9 +371,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-added-controller-gets-a-signing-key](keys-added-controller-gets-a-signing-key.md) | a controller that was added during a rotation could renew a thief |
 | [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
 | [keys-chmod-undoes-a-withdrawal](keys-chmod-undoes-a-withdrawal.md) | a `chmod` of an old list undoes a withdrawal that only a dead controller had |
+| [keys-dead-controllers-list-outlasts-a-rollback](keys-dead-controllers-list-outlasts-a-rollback.md) | a wrong list stayed in force after the old files were moved back |
 | [keys-empty-list](keys-empty-list.md) | an empty `revoked.txt` let every revoked key in |
 | [keys-expired-host-stays-connected](keys-expired-host-stays-connected.md) | a host stayed in service after its certificate had expired |
 | [keys-folder-of-0-2](keys-folder-of-0-2.md) | in a fleet that 0.2 set up, a rotation said that every member of the store lags |
+| [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
 | [keys-killed-rotation](keys-killed-rotation.md) | a rotation that was killed went on only with `--force` |
 | [keys-new-key-is-not-renewed](keys-new-key-is-not-renewed.md) | a host that got a new key by a reload was left out of the next rotation |
 | [keys-not-durable](keys-not-durable.md) | `ferry init` and `ferry keys` succeeded before their keys were on the disk |
@@ -671,6 +676,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [recover-advises-a-replaced-stores-disk](store-recover-advises-a-replaced-stores-disk.md) | with a damaged label, `recover` advised a disk from before the last restore |
 | [store-recover-ignores-a-disk](store-recover-ignores-a-disk.md) | `recover` began an empty store beside a whole disk |
 | [store-restore-with-a-slow-clock](store-restore-with-a-slow-clock.md) | a store that is restored under a slow clock gives way to the old one |
+| [store-restored-member-wipes-a-waiting-store](store-restored-member-wipes-a-waiting-store.md) | a second restored member replaces a store of which it can reach only one disk |
 | [status-passes-members-it-did-not-compare](store-status-passes-members-it-did-not-compare.md) | `status` exited with 0 beside a member whose records differed |
 | [store-of-five-confirms-on-two-disks](store-store-of-five-confirms-on-two-disks.md) | a store of five confirmed writes that only two disks held |
 | [two-restores-confirm-writes-at-once](store-two-restores-confirm-writes-at-once.md) | two members that were both restored confirmed writes in two stores |
