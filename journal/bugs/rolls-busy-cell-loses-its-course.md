@@ -8,6 +8,6 @@
 
 **Fix.** It looks ahead beside moves of single guests, idle rolls, old losses and notices, and keeps its course while it stands still. A booked guest may step aside. A job that is stuck with no course tries up to 400 short detours, in a cell of any size, unless a policy says what to do.
 
-**Cost.** Up to six more moves for a detour. The search is not complete, and at a million hosts times guests it makes one try. Two jobs that empty hosts at once still don't look ahead.
+**Cost.** Up to six more moves for a detour. The search is not complete, and at a million hosts times guests it makes one try. [Two jobs](rolls-second-job-takes-the-room-of-the-first.md) now look ahead together.
 
 **Test.** `FullCells.*`, and `old_loss_lets_a_roll_leave_its_rehearsal`. The large scene is a small cell with the limit set to 0.

@@ -5,7 +5,7 @@ Breaks P104 and P167: an urgent evacuation waits for no other job, and follows `
 Scene: the guest's policy allows only the hosts of its own rack, which has one. That host is rescued while a roll patches a host of another rack.
 With `control` there is no roll.
 
-Cause: `could_help` in awaits_another_roll looks at a host's size, but not at the policy's `hosts`.
+Cause: awaits_another_roll did not look at the policy's `hosts`.
 """
 
 from fleet import main, shell_script, until, within

@@ -123,6 +123,17 @@ uint32_t uplink_flows(const Peaks& peaks, const std::string& rack) {
   return std::max<uint32_t>(std::lround(*peak / peaks.flow), 1) + 1;
 }
 
+// Whether the roll's canary has given way, and no other has taken its place. Only the roll can then
+// end the wait of a guest that avoids canaries.
+bool lacks_a_canary(const Job& roll) {
+  const auto gave_way = [&](const Host* host) {
+    return has_given_way(roll, *host) && has_untried_patch(*host);
+  };
+  const auto is_tried = [](const Host* host) { return is_down(*host) || host->is_soaking(); };
+  return std::ranges::any_of(roll.status->hosts, gave_way) &&
+         std::ranges::none_of(roll.status->hosts, is_tried);
+}
+
 // The planner's Layout, and the hosts, guests and jobs that its indices stand for.
 class Survey {
  public:
@@ -271,8 +282,13 @@ class Survey {
 
   // See chart_course().
   Layout at_rest(Index job) {
-    const auto place_of = [](const Vm& vm) {
-      return vm.migrations->empty() ? &vm.host() : (*vm.migrations->begin())->destination;
+    // A move to a host that has been closed is withdrawn, unless it has been handed over.
+    const auto turns_back = [&](const Migration& move) {
+      return !move.status->committed && !layout.hosts[move.destination->index_in_plan].open;
+    };
+    const auto place_of = [&](const Vm& vm) {
+      const Migration* move = vm.migrations->empty() ? nullptr : *vm.migrations->begin();
+      return move && !turns_back(*move) ? move->destination : &vm.host();
     };
     std::vector<const Vm*> vms;
     for (const auto& [id, vm] : model_.vms()) {
@@ -293,6 +309,12 @@ class Survey {
     Layout rest = layout;
     rest.guests = std::move(all);
     rest.flows.clear();
+    for (Index index = 0; index < flows.size(); ++index) {
+      const Layout::Flow& flow = layout.flows[index];
+      if (flow.may_stay && turns_back(*flows[index])) {
+        move_member(rest, flow.label, flow.destination, flow.source);
+      }
+    }
     for (const Host* host : hosts) {
       Layout::Host& entry = rest.hosts[host->index_in_plan];
       entry.steady = !host->status->recorded.quarantined;
@@ -309,10 +331,18 @@ class Survey {
     return rest;
   }
 
+  Outlook outlook(const std::vector<const Job*>& careful) {
+    Outlook outlook{careful};
+    for (const Job* job : careful)
+      outlook.at_rest.push_back({index_of(job), at_rest(index_of(job))});
+    return outlook;
+  }
+
   void follow(Index job) {
     const Bystanders all = bystanders(job);
+    const bool waits = awaits_other_course(model_, *jobs[job]);
     const std::vector<Index> joined =
-        follow_with_guests(*jobs[job]->watch.course, layout, job, all.guests);
+        follow_with_guests(waits ? Course() : *jobs[job]->watch.course, layout, job, all.guests);
     for (const Index index : joined) {
       note_joined(all.vms[index]);
     }
@@ -525,7 +555,10 @@ class Survey {
     // The answer must not depend on whether a roll has reached the host. Otherwise the roll would
     // choose the host for want of that guest, then give it back, and so for ever.
     const Host* chosen = find(model_.hosts(), jobs[job]->request().destination());
-    return (layout.jobs[host.job].urgent && !layout.jobs[job].urgent) ||
+    const Job& owner = *jobs[host.job];
+    const bool is_given_up = owner.watch.awaited_guests.contains(vm.spec->vm());
+    return (layout.jobs[host.job].urgent && !layout.jobs[job].urgent && !is_given_up) ||
+           (vm.treatment->policy.never_canary() && lacks_a_canary(owner)) ||
            (chosen && (!chosen->status->reachable || is_suspect(model_, *chosen) ||
                        (vm.treatment->policy.never_canary() && has_untried_patch(*chosen))));
   }
@@ -593,21 +626,23 @@ class Survey {
   RuleLayout rules_{layout};
 };
 
-Wave choose_wave(Model& model, Survey& survey, Index index, bool looks_ahead) {
+Wave choose_wave(Model& model, Survey& survey, Index index,
+                 const std::vector<const Job*>& careful) {
   const Job& job = *survey.jobs[index];
   if (!follows_course(job)) {
     Wave wave = plan_wave(survey.layout, index);
-    const auto turn = [&](Layout& layout) { apply({wave.begin, wave.give_back}, layout); };
-    if (!looks_ahead || (wave.begin.empty() && wave.give_back == kNone) ||
-        may_take_step(model, job, index, survey.at_rest(index), turn)) {
+    const auto turn = [&](JobAtRest& rest) { apply({wave.begin, wave.give_back}, rest.layout); };
+    if (careful.empty() || (wave.begin.empty() && wave.give_back == kNone) ||
+        may_take_step(model, survey.outlook(careful), turn)) {
       return wave;
     }
   }
+  if (!follows_course(job) || awaits_other_course(model, job)) return {};
   return follow_with_hosts(*job.watch.course, survey.layout, index);
 }
 
-Wave turn_hosts(Model& model, Survey& survey, Index job, bool looks_ahead) {
-  Wave wave = choose_wave(model, survey, job, looks_ahead);
+Wave turn_hosts(Model& model, Survey& survey, Index job, const std::vector<const Job*>& careful) {
+  Wave wave = choose_wave(model, survey, job, careful);
   apply(wave, survey.layout);
   survey.jobs[job]->watch.awaits_canary = wave.awaits_canary;
   for (const Index index : wave.begin) transition(model, *survey.hosts[index], Turn::kBegin);
@@ -616,6 +651,22 @@ Wave turn_hosts(Model& model, Survey& survey, Index job, bool looks_ahead) {
     survey.layout.hosts[wave.give_back].open = false;  // until its cordon is lifted
   }
   return wave;
+}
+
+void hold_back_rash_moves(Model& model, Survey& survey, const std::vector<const Job*>& careful,
+                          const std::vector<bool>& makes_room, Moves& moves) {
+  std::vector<const Job*> free = careful;
+  std::erase_if(free, [](const Job* job) { return follows_course(*job); });
+  const auto is_free = [&](const Moves::Start& start) {
+    return contains(free, survey.jobs[survey.layout.guests[start.guest].job]);
+  };
+  const auto take_moves = [&](JobAtRest& rest) {
+    add_starts(rest.layout, survey.layout, moves, makes_room[rest.job]);
+  };
+  if (std::ranges::any_of(moves.starts, is_free) &&
+      !may_take_step(model, survey.outlook(careful), take_moves)) {
+    std::erase_if(moves.starts, is_free);
+  }
 }
 
 void time_soaking_hosts(const Model& model, Survey& survey, Index index) {
@@ -799,6 +850,32 @@ std::string why_it_would_stay(const Model& model, const Job& job, const Vm& vm) 
   return left_s <= notice_s(job, vm) ? "its notice would outlast the job's window" : "";
 }
 
+// The guests that would be left without room if a job that fits by itself joined those at work. If
+// they are another job's, it is not refused, any more than a cordon would be.
+std::vector<api::Waiting> crowded_out(const Model& model, const Job& job) {
+  std::vector<const Job*> jobs = jobs_at_work(model);
+  if (jobs.empty() || job.is(api::JobRequest::migrate) || job.request().urgent() ||
+      !rehearses_each_step(model) ||
+      chart_courses(Survey(model, Scope::kWaves).outlook(jobs).at_rest).empty()) {
+    return {};
+  }
+  jobs.push_back(&job);
+  const auto [turn, ids] =
+      left_without_room(Survey(model, Scope::kWaves, &job).outlook(jobs).at_rest);
+  std::vector<api::Waiting> left;
+  for (const auto& [id, vm] : model.vms()) {
+    if (!contains(ids, label_of(id))) continue;
+    api::Waiting& waiting = left.emplace_back();
+    waiting.set_vm(vm.name());
+    waiting.set_host(vm.host().name());
+    waiting.set_fits_nowhere(jobs[turn] == &job);
+    waiting.set_reason(jobs[turn] == &job
+                           ? "the room for it is needed by the jobs that have already begun"
+                           : fmt::format("job {} would have no room left for it", jobs[turn]->id));
+  }
+  return left;
+}
+
 }  // namespace
 
 void dispatch(Model& model, Scope scope) {
@@ -816,9 +893,10 @@ void dispatch(Model& model, Scope scope) {
   if (!any_job && model.totals->in_flight.empty()) return;
   withdraw_unwanted_moves(model);
 
-  const Job* careful = job_to_look_ahead(model);
-  const bool checks_steps = careful && rehearses_each_step(model);
-  if (checks_steps || (careful && follows_course(*careful))) scope = Scope::kWaves;
+  const std::vector<const Job*> careful = jobs_to_look_ahead(model);
+  const bool checks_steps = !careful.empty() && rehearses_each_step(model);
+  const auto is_on_course = [](const Job* job) { return follows_course(*job); };
+  if (checks_steps || std::ranges::any_of(careful, is_on_course)) scope = Scope::kWaves;
   Survey survey(model, scope);
   if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
   std::vector<Wave> waves(survey.jobs.size());
@@ -826,8 +904,13 @@ void dispatch(Model& model, Scope scope) {
     const Layout::Job& rules = survey.layout.jobs[job];
     if (scope != Scope::kWaves || rules.paused) continue;
     if (rules.rolling && !lacks_time_to_patch(model, *survey.jobs[job])) {
-      waves[job] = turn_hosts(model, survey, job, checks_steps);
+      waves[job] =
+          turn_hosts(model, survey, job, checks_steps ? careful : std::vector<const Job*>());
     }
+  }
+  for (Index job = 0; job < survey.jobs.size(); ++job) {
+    const Layout::Job& rules = survey.layout.jobs[job];
+    if (scope != Scope::kWaves || rules.paused) continue;
     if (follows_course(*survey.jobs[job])) {
       survey.follow(job);
       if (model.settings.budgets_span_cells) survey.limit_budgets(granted);
@@ -860,9 +943,9 @@ void dispatch(Model& model, Scope scope) {
     if ((!is_stuck && !goes_on) || makes_room[job]) continue;
     // Two plans that begin at once would count on the same room, so the second waits its turn.
     makes_room[job] = has_begun_a_plan || survey.make_room(job, is_stuck);
-    if (!makes_room[job] && careful == survey.jobs[job] && moves.starts.empty() &&
-        has_no_step_left(model, *careful)) {
-      makes_room[job] = turn_to_course(model, *careful, job, survey.at_rest(job));
+    if (!makes_room[job] && contains(careful, survey.jobs[job]) && moves.starts.empty() &&
+        has_no_step_left(model, *survey.jobs[job])) {
+      makes_room[job] = turn_to_course(model, *survey.jobs[job], survey.outlook(careful));
       continue;
     }
     if (has_begun_a_plan || !makes_room[job]) continue;
@@ -873,19 +956,7 @@ void dispatch(Model& model, Scope scope) {
       return survey.layout.guests[start.guest].job == job;
     });
   }
-  for (Index job = 0; job < survey.jobs.size() && checks_steps; ++job) {
-    const auto take_moves = [&](Layout& rest) {
-      add_starts(rest, survey.layout, moves, makes_room[job]);
-    };
-    const auto is_its_own = [&](const Moves::Start& start) {
-      return survey.layout.guests[start.guest].job == job;
-    };
-    if (survey.jobs[job] == careful && !follows_course(*careful) &&
-        std::ranges::any_of(moves.starts, is_its_own) &&
-        !may_take_step(model, *careful, job, survey.at_rest(job), take_moves)) {
-      std::erase_if(moves.starts, is_its_own);
-    }
-  }
+  if (checks_steps) hold_back_rash_moves(model, survey, careful, makes_room, moves);
   for (const Index index : moves.leaves) {
     withdraw_migration(model, *survey.flows[survey.layout.stragglers[index].flow],
                        survey.reasons_to_leave[index]);
@@ -909,7 +980,7 @@ void dispatch(Model& model, Scope scope) {
     give_notice(model, *survey.jobs[guest.job], *survey.guests[index]);
     Vm::Plan& plan = survey.guests[index]->plan;
     plan.wait = moves.waits[index];
-    plan.chosen_host = survey.jobs[guest.job]->request().destination();
+    plan.job = survey.jobs[guest.job]->id;
     if (plan.wait == Wait::kHostsTurn &&
         (waves[guest.job].stuck || survey.hosts[guest.host]->status->has_unknown_domains)) {
       plan.wait = why_no_turn(survey.layout, guest);
@@ -933,7 +1004,7 @@ void dispatch(Model& model, Scope scope) {
     const Job& job = *survey.jobs[guest.job];
     vm.plan.wait = Wait::kNotPlanned;
     job.stuck.reset();
-    note_move_on_course(model, job, vm, guest, *survey.hosts[destination], careful);
+    note_move_on_course(model, job, vm, guest, *survey.hosts[destination], contains(careful, &job));
     vm.host().watch.has_sent = true;
     if (guest.tests_its_host) vm.host().watch.tested_at = model.awake();
     note_gathering(model, vm, *survey.hosts[destination],
@@ -990,6 +1061,10 @@ api::Plan dry_run(const Model& model, const Job& job) {
     waiting.set_vm(vm.name());
     waiting.set_host(vm.host().name());
     waiting.set_reason(why);
+  }
+  if (plan.fits()) {
+    for (api::Waiting& waiting : crowded_out(model, job)) *plan.add_unplaced() = std::move(waiting);
+    plan.set_fits(plan.unplaced().empty());
   }
   add_blocked_hosts(model, job.request(), plan);
   return plan;

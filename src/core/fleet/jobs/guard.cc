@@ -8,6 +8,7 @@
 #include "core/fleet/jobs/doubts.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/look_ahead.h"
 #include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/older_leaders.h"
 #include "core/fleet/jobs/patching.h"
@@ -104,7 +105,7 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
     Tally& tally = tallies[hardware_of(*host)];
     const bool is_left_out = status.recorded.quarantined || status.keeps_only_lost_images;
     if (host->phase() == Phase::FAILED || is_written_off(model, job, *host) ||
-        (is_left_out && !host->is_soaking())) {
+        (is_left_out && !is_unproven(*host))) {
       continue;
     }
     // A host that falls silent before its patch does not hold up the others.
@@ -290,7 +291,7 @@ void note_progress(Model& model, const Job& job) {
   const bool waits = !job.may_start_moves() && !(view.stuck() && only_lacks_news);
   if (std::exchange(job.watch.done, done) != done || waits || lacks_time_to_patch(model, job) ||
       model.unix_time() < job.notices_end_at || view.part_is_through() ||
-      view.canary().state() == Canary::waiting ||
+      view.canary().state() == Canary::waiting || awaits_other_course(model, job) ||
       (job.watch.awaits_place && !is_turn_awaited(job)) ||
       std::ranges::any_of(model.totals->in_flight, advances) ||
       std::ranges::any_of(job.status->hosts, is_timed)) {

@@ -11,6 +11,8 @@ namespace {
 
 // A course that leads nowhere for so long is out of date.
 constexpr Duration kPatienceForCourse = 15s;
+// Each job's course is charted after those of all the others, so this bounds the work.
+constexpr size_t kMostJobs = 4;
 
 bool is_calm(const Model& model, const Job& job) {
   const auto is_troubled = [&](const auto& entry) {
@@ -38,17 +40,30 @@ bool may_never_have_fitted(const Model& model, const Job& job) {
   return std::ranges::any_of(waiting_guests(model, job), has_policy);
 }
 
-bool follow(Model& model, const Job& job, std::optional<Course> fresh) {
-  std::optional<Course>& course = job.watch.course;
-  if (fresh) course = std::move(fresh);
-  if (!course || course->steps.empty()) return false;
-  course->is_followed = model.plan_due = true;
-  return true;
+void drop_courses(const Model& model) {
+  for (const auto& [id, job] : model.jobs()) job.watch.course.reset();
+}
+
+// Returns whether there were any.
+bool keep(const Outlook& outlook, std::vector<Course> courses) {
+  for (size_t index = 0; index < courses.size(); ++index) {
+    outlook.jobs[index]->watch.course = std::move(courses[index]);
+  }
+  return !courses.empty();
+}
+
+bool follow(Model& model, const Outlook& outlook) {
+  bool any = false;
+  for (const Job* job : outlook.jobs) {
+    std::optional<Course>& course = job->watch.course;
+    if (course && !course->steps.empty()) any = course->is_followed = model.plan_due = true;
+  }
+  return any;
 }
 
 }  // namespace
 
-const Job* job_to_look_ahead(const Model& model) {
+std::vector<const Job*> jobs_at_work(const Model& model) {
   std::vector<const Job*> at_work;
   for (const auto& [id, job] : model.jobs()) {
     // Room is kept for an evacuation even while it stands still.
@@ -56,30 +71,43 @@ const Job* job_to_look_ahead(const Model& model) {
                                                          : job.is(api::JobRequest::evacuate);
     if (job.active() && counts) at_work.push_back(&job);
   }
+  std::ranges::stable_sort(at_work, {}, [](const Job* job) {
+    return std::pair(job->is(api::JobRequest::rolling), job->record->view().created_at());
+  });
+  return at_work;
+}
+
+std::vector<const Job*> jobs_to_look_ahead(const Model& model) {
+  std::vector<const Job*> at_work = jobs_at_work(model);
   const bool may_look =
-      at_work.size() == 1 && at_work[0]->may_start_moves() && is_calm(model, *at_work[0]);
+      at_work.size() <= kMostJobs && std::ranges::all_of(at_work, [&](const Job* job) {
+        return job->may_start_moves() && is_calm(model, *job) &&
+               (at_work.size() == 1 || !job->request().urgent());
+      });
   for (const auto& [id, job] : model.jobs()) {
     std::optional<Course>& course = job.watch.course;
-    if (course && ((!may_look && job.may_start_moves()) || !job.active() ||
-                   course->hosts != model.hosts().size() || course->steps.empty())) {
+    if (!course) continue;
+    if (course->steps.empty()) {
       course.reset();
+    } else if (!job.active() || course->hosts != model.hosts().size() ||
+               (job.may_start_moves() ? !may_look : may_look && !at_work.empty())) {
+      drop_courses(model);
     }
   }
-  return may_look ? at_work[0] : nullptr;
+  return may_look ? at_work : std::vector<const Job*>();
 }
 
 bool rehearses_each_step(const Model& model) {
   return model.hosts().size() * model.vms().size() <= model.settings.most_to_look_ahead;
 }
 
-bool may_take_step(Model& model, const Job& job, Index index, const Layout& at_rest,
-                   const std::function<void(Layout&)>& step) {
-  Layout after = at_rest;
-  step(after);
-  std::optional<Course> course = chart_course(std::move(after), index);
-  if (!course) return !follow(model, job, chart_course(at_rest, index));
-  job.watch.course = std::move(course);
-  return true;
+bool may_take_step(Model& model, const Outlook& outlook,
+                   const std::function<void(JobAtRest&)>& step) {
+  std::vector<JobAtRest> after = outlook.at_rest;
+  std::ranges::for_each(after, step);
+  if (keep(outlook, chart_courses(after))) return true;
+  keep(outlook, chart_courses(outlook.at_rest));
+  return !follow(model, outlook);
 }
 
 bool has_no_step_left(const Model& model, const Job& job) {
@@ -91,22 +119,31 @@ bool has_no_step_left(const Model& model, const Job& job) {
          (!job.stuck || model.now() - job.stuck->steady_since < 1s);
 }
 
-bool turn_to_course(Model& model, const Job& job, Index index, const Layout& at_rest) {
-  if (follow(model, job, chart_course(at_rest, index))) return true;
-  return !may_never_have_fitted(model, job) &&
-         std::exchange(job.watch.searched_at, job.watch.done) != job.watch.done &&
-         follow(model, job, find_detour(at_rest, index));
+bool turn_to_course(Model& model, const Job& job, const Outlook& outlook) {
+  keep(outlook, chart_courses(outlook.at_rest));
+  if (follow(model, outlook)) return follows_course(job);
+  if (outlook.jobs.size() > 1 || may_never_have_fitted(model, job) ||
+      std::exchange(job.watch.searched_at, job.watch.done) == job.watch.done) {
+    return false;
+  }
+  job.watch.course = find_detour(outlook.at_rest[0].layout, outlook.at_rest[0].job);
+  return follow(model, outlook);
+}
+
+bool awaits_other_course(const Model& model, const Job& job) {
+  return follows_course(job) && std::ranges::any_of(model.jobs(), [&](const auto& entry) {
+           const Job& other = entry.second;
+           return follows_course(other) && other.watch.course->turn < job.watch.course->turn;
+         });
 }
 
 void note_move_on_course(Model& model, const Job& job, const Vm& vm, const Layout::Guest& guest,
-                         const Host& destination, const Job* careful) {
-  if (&job != careful) {
-    for (const auto& [id, other] : model.jobs()) other.watch.course.reset();
-  }
+                         const Host& destination, bool is_careful) {
   std::optional<Course>& course = job.watch.course;
-  if (!course || !course->is_followed) return;
+  if (!is_careful || !course) return drop_courses(model);
+  if (!course->is_followed) return;
   const std::optional<Course::Step> step = take_step(*course, guest, destination.index_in_plan);
-  if (!step) return course.reset();
+  if (!step) return drop_courses(model);
   if (step->steps_aside) record_step(model, job, vm, {&destination, /*starts=*/true});
 }
 

@@ -39,21 +39,52 @@ bool will_be_opened(const Model& model, const Job& roll, const Host& host) {
                            !roll.stuck && !roll.record->view().part_is_through());
 }
 
+// Whether placement would let the job send the guest there, if the host were empty and open. What
+// is not known of a host that is away counts in its favour.
+bool may_go_to(const Job& job, const Vm& vm, const Host& host) {
+  const api::JobRequest& request = job.request();
+  const Treatment& treatment = *vm.treatment;
+  const HostFacts& facts = host.status->recorded;
+  if (&vm.host() == &host || !treatment.why_forbidden().empty() ||
+      !why_unmovable(*vm.host().report, *vm.spec, treatment.mode(request)).empty()) {
+    return false;
+  }
+  if (facts.incarnation == 0) return true;
+  if (facts.memory_pages < vm.spec->pages() ||
+      !host.is_selected_by(treatment.host_selector(*vm.spec, request.destination_selector()))) {
+    return false;
+  }
+  // The guest may need what the patch of its own host has brought.
+  const Job* roll = host.status->job;
+  const bool may_catch_up =
+      roll && shows_level(roll->request(), vm.host()) && !shows_level(roll->request(), host);
+  return may_catch_up || host.report->host().empty() || host.report->hypervisor().probing() ||
+         !objects(vm.plan.objections, *host.hypervisor_digest);
+}
+
 bool awaits_another_roll(const Model& model, const Job& job) {
-  const std::vector<const Vm*> waiting = waiting_guests(model, job);
   const std::string& chosen = job.request().destination();
-  // Even a host that is too small for them can, since other guests may step aside to it.
-  const auto could_help = [&](const Host& host) {
-    return (chosen.empty() || chosen == host.id) && std::ranges::any_of(waiting, [&](const Vm* vm) {
-             return !vm->treatment->policy.never_move() && &vm->host() != &host;
-           });
-  };
-  return std::ranges::any_of(model.hosts(), [&](const auto& entry) {
-    const Host& host = entry.second;
+  std::vector<const Host*> closed;
+  for (const auto& [id, host] : model.hosts()) {
     const Job* roll = host.status->job;
-    return roll && roll != &job && roll->is(api::JobRequest::rolling) &&
-           will_be_opened(model, *roll, host) && could_help(host);
-  });
+    if (roll && roll != &job && roll->is(api::JobRequest::rolling) &&
+        will_be_opened(model, *roll, host) && (chosen.empty() || chosen == id)) {
+      closed.push_back(&host);
+    }
+  }
+  if (closed.empty()) return false;
+  const auto may_use_one = [&](const Vm* vm) {
+    return std::ranges::any_of(closed, [&](const Host* to) { return may_go_to(job, *vm, *to); });
+  };
+  const std::vector<const Vm*> waiting = waiting_guests(model, job);
+  if (std::ranges::any_of(waiting, may_use_one)) return true;
+  // Other guests may go there instead, and leave their room to these.
+  return chosen.empty() && std::ranges::any_of(model.hosts(), [&](const auto& entry) {
+           const Host& host = entry.second;
+           const auto may_come = [&](const Vm* vm) { return may_go_to(job, *vm, host); };
+           return host.status->takes_guests && std::ranges::any_of(waiting, may_come) &&
+                  std::ranges::any_of(*host.vms, may_use_one);
+         });
 }
 
 // No room helps these, so they need wait for no host.
@@ -63,7 +94,7 @@ bool has_only_fixed_guests(const Model& model, const Job& job) {
          std::ranges::all_of(job.status->hosts,
                              [](const Host* host) { return host->status->reachable; }) &&
          std::ranges::all_of(waiting,
-                             [](const Vm* vm) { return vm->treatment->policy.never_move(); });
+                             [](const Vm* vm) { return !vm->treatment->why_forbidden().empty(); });
 }
 
 bool awaits_a_move(const Model& model, const Job::Stuck& stuck) {
@@ -74,15 +105,31 @@ bool awaits_a_move(const Model& model, const Job::Stuck& stuck) {
   });
 }
 
+// Whether `other` lets a guest go wherever `job` does.
+bool is_as_free(const Job& other, const Job& job, const Vm& vm) {
+  const api::JobRequest& theirs = other.request();
+  const api::JobRequest& ours = job.request();
+  const auto is_no_narrower = [](const std::string& their_rule, const std::string& our_rule) {
+    return their_rule.empty() || their_rule == our_rule;
+  };
+  return is_no_narrower(theirs.destination(), ours.destination()) &&
+         is_no_narrower(theirs.destination_selector(), ours.destination_selector()) &&
+         (vm.treatment->mode(ours) == wire::HYBRID ||
+          why_unmovable(*vm.host().report, *vm.spec, vm.treatment->mode(theirs)) ==
+              why_unmovable(*vm.host().report, *vm.spec, std::nullopt));
+}
+
 }  // namespace
 
 // A move waits for a destination that a roll is emptying, so that roll must not wait for the move.
 Wait wait_for(const Model& model, const Job& job, const Vm& vm) {
-  const Host* chosen = find(model.hosts(), vm.plan.chosen_host);
-  const bool is_anothers = chosen && !job.is(api::JobRequest::migrate) &&
-                           (chosen->status->job != &job || chosen->phase() != Phase::EMPTYING ||
-                            !job.is(api::JobRequest::rolling));
-  return is_anothers ? Wait::kNotPlanned : vm.plan.wait;
+  const Job* other = find(model.jobs(), vm.plan.job);
+  if (other == nullptr || other == &job || is_as_free(*other, job, vm)) return vm.plan.wait;
+  const Host* chosen = find(model.hosts(), other->request().destination());
+  const bool awaits_this_roll = chosen && chosen->status->job == &job &&
+                                chosen->phase() == Phase::EMPTYING &&
+                                job.is(api::JobRequest::rolling);
+  return awaits_this_roll ? vm.plan.wait : Wait::kNotPlanned;
 }
 
 bool has_waited_for_room(const Model& model, const Job& job, bool is_stuck) {

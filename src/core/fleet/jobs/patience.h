@@ -6,8 +6,8 @@
 
 namespace ferry::fleet {
 
-// What the plan for a waiting guest says to this job. One that was made for another job's single
-// destination says nothing: that job will move the guest, or end.
+// What the plan for a waiting guest says to this job. One that was made for another job with fewer
+// hosts to choose from says nothing: that job will move the guest, or end.
 Wait wait_for(const Model& model, const Job& job, const Vm& vm);
 
 bool has_waited_for_room(const Model& model, const Job& job, bool is_stuck);

@@ -60,6 +60,80 @@ TEST(OtherJobs, ARollWaitsForTheRoomOfAHostThatAnotherRollPatches) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 
+TEST(OtherJobs, AJobWaitsForNoRollWhoseHostItsGuestMayNotUse) {
+  for (const std::string form :
+       {"policy", "guest", "job", "budget", "size", "hypervisor", "none"}) {
+    Rig rig(2, 1, 2048);
+    ModelHosts::Host& spare = rig.hosts["r0h0"];
+    if (form == "size") spare.self.set_memory_pages(256 * kMiB / kPageBytes);
+    if (form == "hypervisor") spare.self.set_no_model_guests("it runs only real VMs");
+    rig.create("vm", "r1h0", 512, form == "guest" ? "host_selector: 'rack=r1'" : "");
+    if (form == "policy") set_policy(rig, "hosts: 'rack=r1'");
+    if (form == "budget") {
+      api::Rules rules;
+      rules.add_budgets()->set_name("closed");
+      rules.mutable_budgets(0)->set_max_moving(0);
+      rig.cell->set_rules(rules);
+    }
+    rig.reboots_safe_hosts = false;
+    rig.submit("kind: rolling hosts: 'r0h0' patch_deadline_s: 600", "other");
+    rig.run(5s);
+    rig.submit(std::string("hosts: 'r1h0' urgent: true ") +
+               (form == "job" ? "destination_selector: 'rack=r1'" : ""));
+    rig.run(20s);
+    EXPECT_EQ(rig.job().state(), form == "none" ? api::Job::running : api::Job::failed) << form;
+  }
+}
+
+TEST(OtherJobs, AJobWaitsForARollsHostOnlyIfAnotherGuestMayStepAsideToIt) {
+  for (const bool may : {true, false}) {
+    Rig rig(2, 2, 2048);
+    rig.command("cordon_host { host: 'r0h1' }");
+    rig.create("vm", "r1h0", 1536, "host_selector: 'rack=r1'");
+    rig.create("other", "r1h1", 1024, may ? "" : "host_selector: 'rack=r1'");
+    rig.reboots_safe_hosts = false;
+    rig.submit("kind: rolling hosts: 'r0h0' patch_deadline_s: 600", "other");
+    rig.run(5s);
+    rig.submit("hosts: 'r1h0'");
+    rig.run(20s);
+    EXPECT_EQ(rig.job().state(), may ? api::Job::running : api::Job::failed);
+    rig.hosts.power_off(rig.hosts["r0h0"]);
+    rig.hosts.power_on(rig.hosts["r0h0"]);
+    EXPECT_EQ(rig.finish().state(), may ? api::Job::completed : api::Job::failed);
+  }
+}
+
+TEST(OtherJobs, OnesSelectorFailsNoOther) {
+  const std::string nowhere = " destination_selector: 'rack=none'";
+  const std::string move = "kind: migrate vm: 'vm'";
+  const std::vector<std::pair<std::string, std::string>> pairs{
+      {move + nowhere, "hosts: 'r0h0'"},
+      {move + nowhere, "kind: rolling hosts: 'r0h0'"},
+      {"hosts: 'r0h0' urgent: true" + nowhere, move}};
+  for (const auto& [doomed, sound] : pairs) {
+    for (const std::string wanted : {"fail", "wait"}) {
+      Rig rig(1, 2, 2048);
+      rig.create("vm", "r0h0", 512);
+      set_policy(rig, "if_unmovable: " + wanted);
+      rig.submit(doomed, "doomed");
+      rig.submit(sound);
+      EXPECT_EQ(rig.finish().state(), api::Job::completed) << doomed << " / " << sound;
+    }
+  }
+}
+
+TEST(OtherJobs, ARollAndAMoveThatAvoidsItsCanaryDoNotAwaitEachOther) {
+  Rig rig(1, 2, 2048);
+  rig.create("gold", "r0h1", 512);
+  rig.create("web", "r0h1", 512, "host_selector: 'name=r0h1'");
+  set_policy(rig, "selector: 'name=gold' never_canary: true");
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 1 soak_s: 5");
+  ASSERT_TRUE(rig.run_until([&] { return !rig.hosts["r0h0"].powered; }));
+  rig.submit("kind: migrate vm: 'gold'", "move");
+  EXPECT_TRUE(rig.run_until(
+      [&] { return rig.job().ended_at() > 0 && rig.job("move").ended_at() > 0; }, 120s));
+}
+
 TEST(OtherJobs, ABookedMoveDoesNotStartARollsNoticeAgain) {
   Rig rig(1, 2, 2048);
   rig.create("vm", "r0h1", 512);

@@ -22,6 +22,11 @@ Result<> can_run(const wire::Report& host, const wire::VmSpec& spec) {
   return wire::can_run(host.hypervisor(), spec);
 }
 
+bool objects(const Objections& known, uint64_t digest) {
+  return std::ranges::any_of(
+      known, [&](const auto& kind) { return kind.first == digest && !kind.second.empty(); });
+}
+
 Index HostKinds::add(const wire::Report& host, uint64_t digest, bool takes_guests) {
   auto kind = std::ranges::find(kinds_, digest, &Kind::digest);
   if (kind == kinds_.end()) kind = kinds_.insert(kind, {digest, &host});

@@ -19,6 +19,7 @@ Result<> can_run(const wire::Report& host, const wire::VmSpec& spec);
 // Why each kind of host, by its digest, can't run one guest; empty if it can. A guest's machine
 // seldom changes, so this is kept from one plan to the next.
 using Objections = std::vector<std::pair<uint64_t, std::string>>;
+bool objects(const Objections& known, uint64_t digest);
 
 // The kinds of host in one plan. The reports must outlive it.
 class HostKinds {

@@ -1,6 +1,7 @@
 #include "core/fleet/planner/course.h"
 
 #include <random>
+#include <ranges>
 
 #include "core/fleet/planner/packing.h"
 #include "core/fleet/planner/rehearsal.h"
@@ -38,9 +39,8 @@ std::optional<Step> move_any_guest(Layout& layout, Index job, std::mt19937_64& d
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<Course> chart_course(Layout at_rest, Index job) {
+// Also gives the id of each guest, by its number in the rehearsal.
+std::pair<Rehearsal, std::vector<uint64_t>> rehearse_rest(Layout& at_rest, Index job) {
   const auto rest = std::ranges::stable_partition(at_rest.guests, [&](const Guest& guest) {
     const Layout::Host& host = at_rest.hosts[guest.host];
     return host.job == job && host.stage != Stage::kSettled;
@@ -49,7 +49,42 @@ std::optional<Course> chart_course(Layout at_rest, Index job) {
   std::ranges::transform(at_rest.guests, ids.begin(), &Guest::id);
   const std::vector<Guest> bystanders(rest.begin(), rest.end());
   at_rest.guests.erase(rest.begin(), rest.end());
-  const Rehearsal rehearsal = rehearse(at_rest, job, bystanders);
+  return {rehearse(at_rest, job, bystanders), std::move(ids)};
+}
+
+// Changes the layout as the course will.
+void run_course(Layout& at_rest, const Course& course) {
+  for (const Step& step : course.steps) {
+    Layout::Host& host = at_rest.hosts[step.host];
+    if (step.kind == Step::kMove) {
+      const auto guest = std::ranges::find(at_rest.guests, step.guest, &Guest::id);
+      if (guest != at_rest.guests.end()) carry(at_rest, *guest, step.host);
+      continue;
+    }
+    host.stage = step.kind == Step::kPatch ? Stage::kSettled : Stage::kWaiting;
+    host.open = !host.kept_closed;
+  }
+}
+
+// Stops at the first job that has no course.
+template <typename Jobs>
+std::vector<Course> chart_in_turn(const Jobs& jobs) {
+  std::vector<Course> courses;
+  for (const JobAtRest& next : jobs) {
+    Layout layout = next.layout;
+    for (const Course& earlier : courses) run_course(layout, earlier);
+    std::optional<Course> course = chart_course(std::move(layout), next.job);
+    if (!course) break;
+    course->turn = courses.size();
+    courses.push_back(std::move(*course));
+  }
+  return courses;
+}
+
+}  // namespace
+
+std::optional<Course> chart_course(Layout at_rest, Index job) {
+  const auto [rehearsal, ids] = rehearse_rest(at_rest, job);
   if (!rehearsal.unplaced.empty()) return std::nullopt;
 
   Course course{.hosts = at_rest.hosts.size()};
@@ -62,6 +97,27 @@ std::optional<Course> chart_course(Layout at_rest, Index job) {
     const Rehearsal::Move& move = rehearsal.moves[done];
     course.steps.push_back({Step::kMove, move.destination, ids[move.guest], move.steps_aside});
   }
+}
+
+std::vector<Course> chart_courses(const std::vector<JobAtRest>& jobs) {
+  std::vector<Course> courses = chart_in_turn(jobs);
+  if (courses.size() < jobs.size() && jobs.size() > 1) {
+    courses = chart_in_turn(jobs | std::views::reverse);
+    std::ranges::reverse(courses);
+  }
+  return courses.size() == jobs.size() ? courses : std::vector<Course>();
+}
+
+std::pair<size_t, std::vector<uint64_t>> left_without_room(const std::vector<JobAtRest>& jobs) {
+  if (!chart_courses(jobs).empty()) return {};
+  const std::vector<Course> courses = chart_in_turn(jobs);
+  Layout layout = jobs[courses.size()].layout;
+  for (const Course& earlier : courses) run_course(layout, earlier);
+  const auto [rehearsal, ids] = rehearse_rest(layout, jobs[courses.size()].job);
+  std::vector<uint64_t> left(rehearsal.unplaced.size());
+  std::ranges::transform(rehearsal.unplaced, left.begin(),
+                         [&](const auto& one) { return ids[one.guest]; });
+  return {courses.size(), left};
 }
 
 std::optional<Course> find_detour(const Layout& at_rest, Index job) {

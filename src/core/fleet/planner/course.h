@@ -23,11 +23,22 @@ struct Course {
   };
   std::deque<Step> steps;
   size_t hosts = 0;  // in its layout
+  size_t turn = 0;   // among those that were charted together
   bool is_followed = false;
 };
 
 // `at_rest` is the cell as it will be when its moves have ended, and has all of its guests.
 std::optional<Course> chart_course(Layout at_rest, Index job);
+
+// The same cell, as each of several jobs sees it.
+struct JobAtRest {
+  Index job;
+  Layout layout;
+};
+// Courses that fit one after the other, in the jobs' order or else in its reverse; or none.
+std::vector<Course> chart_courses(const std::vector<JobAtRest>& jobs);
+// If there are none: the place of the first job that gets stuck, and the ids of its guests that do.
+std::pair<size_t, std::vector<uint64_t>> left_without_room(const std::vector<JobAtRest>& jobs);
 // For a job that has no course: tries a few moves at random, and a course from there.
 std::optional<Course> find_detour(const Layout& at_rest, Index job);
 // Adds to such a layout the moves that are to start in `layout`.

@@ -11,7 +11,7 @@ namespace {
 constexpr uint32_t kUnitMib = 64;
 constexpr uint32_t kHostUnits = 16;
 
-enum class Scene { kCalm, kElections, kPauses, kOtherJob, kLarge };
+enum class Scene { kCalm, kElections, kPauses, kOtherJob, kLarge, kTwoJobs };
 
 class FullCell {
  public:
@@ -66,7 +66,49 @@ class FullCell {
       if (rig_.run_until(has_ended, std::min<Duration>(calm, end - rig_.now))) break;
       disturb();
     }
-    if (rig_.job().state() == api::Job::completed) return "";
+    return rig_.job().state() == api::Job::completed ? "" : tell(request);
+  }
+
+  // The second job comes a little later, and only if its own rehearsal fits.
+  std::string run_two_jobs() {
+    std::ranges::shuffle(names_, dice_);
+    std::vector<std::string> requests;
+    size_t spare_units = one_of({0, 2, 6});
+    for (size_t first : {size_t{0}, names_.size() / 2}) {
+      const bool rolls = dice_() % 2 == 0;
+      std::string& request = requests.emplace_back(
+          rolls ? "kind: rolling patch_level: 'new' canary_hosts: 1 soak_s: 1 " : "");
+      for (size_t index = 0; index < (rolls ? names_.size() / 2 : 1); ++index) {
+        request += fmt::format("hosts: '{}' ", names_[first + index]);
+      }
+      spare_units += !rolls || first == 0 || !requests[0].starts_with("kind") ? kHostUnits : 0;
+    }
+    fill(spare_units);
+    const auto fits = [&](size_t job) {
+      return rig_.submit(requests[job] + " dry_run: true", "dry").plan().fits();
+    };
+    while (!fits(0) || !fits(1)) {
+      rig_.command("delete_vm: '" + guests_.back() + "'");
+      guests_.pop_back();
+      rig_.run(2s);
+    }
+    for (const std::string& name : guests_) story_ += name + "@" + rig_.vm(name).host() + " ";
+    rig_.events.clear();
+    rig_.submit(requests[0]);
+    rig_.run(Rig::kStep * one_of({0, 4, 20, 60}));
+    std::vector<std::string> ids{"job"};
+    if (fits(1)) rig_.submit(requests[1], ids.emplace_back("other"));
+    const auto has_ended = [&](const std::string& id) { return rig_.job(id).ended_at() > 0; };
+    rig_.run_until([&] { return std::ranges::all_of(ids, has_ended); }, 100s * names_.size());
+    const auto has_completed = [&](const std::string& id) {
+      return rig_.job(id).state() == api::Job::completed;
+    };
+    if (std::ranges::all_of(ids, has_completed)) return "";
+    return tell(requests[0] + "\n" + requests[1]) + "\n" + rig_.job(ids.back()).ShortDebugString();
+  }
+
+ private:
+  std::string tell(const std::string& request) {
     for (const api::Event& event : rig_.events) {
       if (event.state() == "queued" || event.state() == "draining" || event.kind() == "job") {
         story_ += "\n" + event.message();
@@ -75,7 +117,6 @@ class FullCell {
     return request + "\n" + story_ + "\n" + rig_.job().reason();
   }
 
- private:
   template <typename Value>
   Value one_of(std::initializer_list<Value> values) {
     return values.begin()[dice_() % values.size()];
@@ -130,7 +171,8 @@ void run_jobs(Scene scene, uint64_t seeds) {
   static std::map<Scene, uint64_t> runs;
   const uint64_t first = seeds * runs[scene]++;
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
-    const std::string story = FullCell(seed, scene).run_job();
+    FullCell cell(seed, scene);
+    const std::string story = scene == Scene::kTwoJobs ? cell.run_two_jobs() : cell.run_job();
     EXPECT_TRUE(story.empty()) << "seed " << seed << ": " << story;
   }
 }
@@ -139,6 +181,7 @@ TEST(FullCells, AJobWhoseRehearsalFitsCompletes) { run_jobs(Scene::kCalm, 200); 
 TEST(FullCells, ItDoesSoThroughElections) { run_jobs(Scene::kElections, 100); }
 TEST(FullCells, ItDoesSoThroughPauses) { run_jobs(Scene::kPauses, 100); }
 TEST(FullCells, ItDoesSoBesideAnotherJob) { run_jobs(Scene::kOtherJob, 100); }
+TEST(FullCells, TwoJobsDoSoTogether) { run_jobs(Scene::kTwoJobs, 100); }
 TEST(FullCells, ItDoesSoInACellTooLargeToRehearseEachStep) { run_jobs(Scene::kLarge, 100); }
 
 }  // namespace
