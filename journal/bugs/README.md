@@ -10,7 +10,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
 | [deploy-metrics-need-no-token](deploy-metrics-need-no-token.md) | the ports for metrics answer anybody |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
-| [rescue-awaits-a-forbidden-host](jobs-rescue-awaits-a-forbidden-host.md) | an urgent evacuation waits for a roll whose host its guest may not use |
 | [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
 | [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
 | [keys-stolen-key-keeps-its-move](keys-stolen-key-keeps-its-move.md) | a revoked key resumes a move after its host has a new one |
@@ -20,6 +19,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-withheld-proof-ends-with-its-vm](libvirt-withheld-proof-ends-with-its-vm.md) | a VM that shuts down while its proof is withheld can't be enrolled again |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
 | [rolls-hung-and-vetoed-guests-stop-a-roll](rolls-hung-and-vetoed-guests-stop-a-roll.md) | a host with a hung guest and a vetoed one keeps a roll of width one from all other hosts |
+| [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
@@ -33,6 +33,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (673)
+## Fixed (670)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -284,6 +285,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [hung-temporary-folder-holds-a-move](hung-temporary-folder-holds-a-move.md) | a move waited without limit for its before-move command's files |
 | [image-that-never-ran-is-kept](image-that-never-ran-is-kept.md) | a host kept a useless copy of a guest that had died on its source, and could not be evacuated |
 | [jobs-abort-between-two-tries-stops-nothing](jobs-abort-between-two-tries-stops-nothing.md) | an abort succeeded, and its job then moved the guest |
+| [anothers-selector-fails-a-job](jobs-anothers-selector-fails-a-job.md) | a job failed for lack of room, by another job's `--to-hosts` |
 | [jobs-any-job-clears-a-failure](jobs-any-job-clears-a-failure.md) | any later job cleared the alert of a failed roll |
 | [jobs-arrival-is-not-counted](jobs-arrival-is-not-counted.md) | a guest that had just arrived took no room, and kept no twin away |
 | [booked-roll-keeps-a-moves-notice](jobs-booked-roll-keeps-a-moves-notice.md) | of two booked jobs, the earlier gave notice too late, and missed its window |
@@ -336,6 +338,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-patch-blamed-for-the-rack](jobs-patch-blamed-for-the-rack.md) | a roll blamed its patch for a flapping switch, and for a loss on a host that it had not touched |
 | [jobs-rack-selector](jobs-rack-selector.md) | `--selector rack=r0` left out a host that the hosts file has in r0 |
 | [jobs-refused-for-a-domain-that-has-left](jobs-refused-for-a-domain-that-has-left.md) | a job was judged by a census that was older than the operator's last `virsh` command |
+| [rescue-awaits-a-forbidden-host](jobs-rescue-awaits-a-forbidden-host.md) | an urgent evacuation waited for a roll whose host its guest may not use |
 | [jobs-rescue-clears-the-bad-patch](jobs-rescue-clears-the-bad-patch.md) | an urgent evacuation made a host with the bad patch an ordinary destination |
 | [jobs-rescued-host-is-left-out](jobs-rescued-host-is-left-out.md) | a roll completed without a host that an urgent evacuation had taken |
 | [jobs-restart-forgets-a-patch-lock](jobs-restart-forgets-a-patch-lock.md) | a controller that had just started let a host be opened in mid-patch |
@@ -569,6 +572,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
 | [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |
 | [rolls-job-gives-up-on-room-that-is-briefly-away](rolls-job-gives-up-on-room-that-is-briefly-away.md) | a job said "fits nowhere" of a cell that was not steady |
+| [left-out-canary-frees-its-place](rolls-left-out-canary-frees-its-place.md) | a second canary was patched while the first was down |
 | [rolls-move-and-roll-await-each-other](rolls-move-and-roll-await-each-other.md) | a roll and a move of a `never_canary` guest waited for each other |
 | [rolls-never-canary-guest-goes-to-a-canary](rolls-never-canary-guest-goes-to-a-canary.md) | a guest with `never_canary` was the first on an unproven patch |
 | [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
@@ -581,6 +585,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-rehearsal-ignores-the-canary](rolls-rehearsal-ignores-the-canary.md) | a job passed its rehearsal, and failed half way |
 | [rolls-rescue-frees-a-canarys-place](rolls-rescue-frees-a-canarys-place.md) | an urgent evacuation of a canary let the next host be patched |
 | [rolls-restored-roll-skips-its-soaks](rolls-restored-roll-skips-its-soaks.md) | a restored roll soaked no host that was patched after its backup |
+| [roll-and-move-await-a-canary](rolls-roll-and-move-await-a-canary.md) | a roll and a move waited for each other for ever |
 | [rolls-roll-fails-for-the-room-of-a-discarded-canary](rolls-roll-fails-for-the-room-of-a-discarded-canary.md) | a roll failed for want of room while its first canary stood empty |
 | [rolls-roll-ignores-if-unmovable-for-a-crowded-host](rolls-roll-ignores-if-unmovable-for-a-crowded-host.md) | `if_unmovable` was ignored if each guest fitted, but not all |
 | [rolls-roll-with-to-hosts-never-soaks](rolls-roll-with-to-hosts-never-soaks.md) | a roll patched every host with no soak, if no guest could go to its canary |
