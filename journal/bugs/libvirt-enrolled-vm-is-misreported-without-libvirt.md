@@ -8,7 +8,7 @@
 
 **Fix.** That call now comes first. And such a VM that [libvirt has dropped](libvirt-drops-a-domain.md) now says to restart libvirtd, as any other does.
 
-**What is left.** The same is shown if libvirtd dies between that call and the stop.
+**What is left.** The same was shown if libvirtd died between that call and the stop, until [a later fix](libvirt-running-enrolled-vm-is-shown-as-stopped.md).
 
 **Test.** `enrolled_vm_is_misreported_without_libvirt` failed before the fix in both forms.
 

@@ -1,5 +1,6 @@
 #include "programs/qemu/ending.h"
 
+#include <algorithm>
 #include <future>
 #include <thread>
 #include <utility>
@@ -40,17 +41,20 @@ int ask_why_off(const std::function<Result<libvirt::Handle>()>& find_domain) {
 // QEMU says "terminating on signal 15 from pid 123 (PROGRAM)", but may not be allowed to see which
 // program that is. A libvirtd may have ended since, or be too new to have connected to QEMU.
 bool was_signalled_by_libvirt(const Ending& ending) {
-  const std::string& last_words = ending.last_words;
-  constexpr std::string_view kFrom = " from pid ";
-  const size_t from = last_words.rfind(kFrom);
-  if (from == std::string::npos) return false;
-  const uint64_t sender = std::strtoull(&last_words[from + kFrom.size()], nullptr, 10);
-  if (sender != 0 && std::cmp_equal(sender, ending.libvirts_pid)) return true;
+  const pid_t sender = signaller_in(ending.last_words);
+  if (sender == 0) return false;
+  if (std::ranges::count(ending.libvirts_pids, sender) > 0) return true;
   const std::string name = read_file("/proc/" + std::to_string(sender) + "/comm").value_or("");
   return name == "libvirtd\n" || name == "virtqemud\n";
 }
 
 }  // namespace
+
+pid_t signaller_in(const std::string& last_words) {
+  constexpr std::string_view kFrom = " from pid ";
+  const size_t from = last_words.rfind(kFrom);
+  return from == std::string::npos ? 0 : std::max(0, std::atoi(&last_words[from + kFrom.size()]));
+}
 
 Result<std::string> judge(const Ending& ending,
                           const std::function<Result<libvirt::Handle>()>& find_domain) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "programs/qemu/libvirt.h"
@@ -16,10 +17,13 @@ struct Ending {
   std::string cause;       // the reason of the first such event
   std::string last_words;  // from Process::explain_end()
   bool has_migrated;       // it had finished a migration of libvirt's, to a host or to a file
-  pid_t libvirts_pid;      // of the libvirtd that was last connected to it, or 0
+  std::vector<pid_t> libvirts_pids;    // of the last few that have connected to it
   std::optional<int> libvirts_reason;  // why the domain is off, if libvirt has told already
   bool may_have_missed_events = false;
 };
+
+// The process whose signal ended QEMU, by its last words, or 0.
+pid_t signaller_in(const std::string& last_words);
 
 // An end is a shutdown only if the guest or libvirt asked for it. Gives GuestStatus.ending if so,
 // and otherwise fails with the cause of the VM's death. It may wait a few seconds for libvirt.

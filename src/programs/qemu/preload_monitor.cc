@@ -3,6 +3,8 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
@@ -278,21 +280,51 @@ void read_from_libvirt(char& byte) {
   if (doubts && migrate.matched() > 0) byte = kSpoiltMigrate[migrate.matched() - 1];
 }
 
+// The last few processes that have connected to libvirt's monitor, newest first.
+std::array<pid_t, 4> callers{};
+pthread_mutex_t callers_mutex = PTHREAD_MUTEX_INITIALIZER;  // std::mutex would need libstdc++
+
+// For a caller that holds that mutex.
+int accept_libvirt(int listener, sockaddr* address, socklen_t* address_length, int flags) {
+  const int fd = static_cast<int>(::syscall(SYS_accept4, listener, address, address_length, flags));
+  ucred peer{};
+  socklen_t length = sizeof peer;
+  if (fd < 0 || ::getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &peer, &length) != 0) return fd;
+  std::shift_right(callers.begin(), callers.end(), 1);
+  callers.front() = peer.pid;
+  return fd;
+}
+
+bool has_caller(int listener) {
+  int listens = 0;
+  socklen_t length = sizeof listens;
+  pollfd called{listener, POLLIN};
+  return ::getsockopt(listener, SOL_SOCKET, SO_ACCEPTCONN, &listens, &length) == 0 &&
+         listens != 0 && ::poll(&called, 1, 0) == 1 && called.revents == POLLIN;
+}
+
 // QEMU names the process whose signal ends it only by its id, and that may have ended too by the
-// time that ferry-qemu looks. So we say which process libvirt was, just before QEMU's SHUTDOWN.
+// time that ferry-qemu looks. So we say which processes were libvirt, just before QEMU's SHUTDOWN.
+// After a signal QEMU exits, so it has no use for the connections that it has yet to accept.
 void name_libvirt(int fd, std::string_view message) {
-  static constinit std::atomic<pid_t> libvirt = 0;
-  if (message.starts_with(R"({"QMP")") && is_libvirts_monitor(fd)) {
-    ucred peer{};
-    socklen_t length = sizeof peer;
-    if (::getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &peer, &length) == 0) libvirt = peer.pid;
+  const auto has = [&](std::string_view text) {
+    return message.find(text) != std::string_view::npos;
+  };
+  if (!has(R"("event": "SHUTDOWN")") || !has(R"("host-signal")") || !is_ferrys_monitor(fd)) return;
+  ::pthread_mutex_lock(&callers_mutex);
+  find_descriptor([](int each) {
+    while (is_libvirts_monitor(each) && has_caller(each)) {
+      if (accept_libvirt(each, nullptr, nullptr, SOCK_CLOEXEC) < 0) break;
+    }
+    return false;
+  });
+  for (const pid_t pid : callers) {
+    std::array<char, 128> event{};
+    std::snprintf(event.data(), event.size(), "{\"event\": \"%s\", \"data\": {\"pid\": %d}}\r\n",
+                  kLibvirtEvent, pid);
+    if (pid != 0) send_to(fd, event.data());
   }
-  if (message.find(R"("event": "SHUTDOWN")") == std::string_view::npos || !is_ferrys_monitor(fd))
-    return;
-  std::array<char, 128> event{};
-  std::snprintf(event.data(), event.size(), "{\"event\": \"%s\", \"data\": {\"pid\": %d}}\r\n",
-                kLibvirtEvent, libvirt.load());
-  send_to(fd, event.data());
+  ::pthread_mutex_unlock(&callers_mutex);
 }
 
 // A libvirtd that has restarted asks once by itself. Any other question is ArrivalJob::end()'s.
@@ -445,6 +477,18 @@ int obey_about_libvirt(Request::Kind kind, std::string_view events) {
     default:
       return EINVAL;
   }
+}
+
+// QEMU calls this only once a caller waits. If name_libvirt() has taken that one, QEMU must still
+// be able to exit.
+extern "C" int accept4(int fd, sockaddr* address, socklen_t* length, int flags) {
+  if (!is_libvirts_monitor(fd))
+    return static_cast<int>(::syscall(SYS_accept4, fd, address, length, flags));
+  ::pthread_mutex_lock(&callers_mutex);
+  errno = EAGAIN;
+  const int accepted = has_caller(fd) ? accept_libvirt(fd, address, length, flags) : -1;
+  ::pthread_mutex_unlock(&callers_mutex);
+  return accepted;
 }
 
 // QEMU writes to its monitors with this call.

@@ -62,7 +62,7 @@ void Vm::on_event(const Json& event) {
     // The save replaces the state that tells of this, so it is carried as a panic is.
     has_panicked_ |= is_saving(state_) && text_at(event, "/data/action") == "pause";
   } else if (name == preload::kLibvirtEvent) {
-    libvirts_pid_ = static_cast<pid_t>(number_at(event, "/data/pid"));
+    libvirts_pids_.push_back(static_cast<pid_t>(number_at(event, "/data/pid")));
   } else if (name == "SHUTDOWN") {
     if (is_shutting_down()) return;
     shutdown_cause_ = text_at(event, "/data/reason");
@@ -125,7 +125,8 @@ Result<Duration> Vm::conclude() {
   record_.on_stop(unix_time());
   const bool is_at_home = state_ == State::kRunning || state_ == State::kStopped;
   const bool is_ours = is_at_home || (is_handed_over(state_) && withdraw());
-  Ending known{shutdown_cause_, ending_ ? "" : qemu_.explain_end(), may_lack_disks_, libvirts_pid_};
+  Ending known{shutdown_cause_, ending_ ? "" : qemu_.explain_end(), may_lack_disks_,
+               libvirts_pids_};
   if (is_at_home && follow_revert(known)) return kBusyInterval;
   dock_.close();
   // This comes first, since the agent ends this process once it has heard.

@@ -12,6 +12,7 @@
 #include "programs/qemu/ending.h"
 #include "programs/qemu/enrolled/admission.h"
 #include "programs/qemu/enrolled/disk_covers.h"
+#include "programs/qemu/enrolled/monitor.h"
 #include "programs/qemu/enrolled/ram_keeper.h"
 #include "programs/qemu/pending_reboot.h"
 #include "programs/qemu/trailer.h"
@@ -48,6 +49,7 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
     : domain_(domain),
       monitor_(monitor),
       qemu_(std::move(ram), monitor),
+      log_(qemu_.pid(), identity.vm.value),
       notes_(notes),
       silence_(domain.finder()),
       life_(monitor, notes_, identity.shape.pages,
@@ -55,7 +57,12 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
       record_(std::move(record), identity.shape.vcpus),
       clock_(domain.finder(), /*incoming=*/false),
       bitmaps_(/*may_exist=*/notes_.stage != Stage::kFree) {
-  monitor_.set_on_event([this](const Json& event) { life_.on_event(event); });
+  monitor_.set_on_event([this](const Json& event) {
+    if (text_at(event, "/event") == kLastStatusEvent) {
+      was_left_running_ = flag_at(event, "/data/return/running");
+    }
+    life_.on_event(event);
+  });
   if (notes_.stage == Stage::kFree) keep_domain();
   publish({});
 }
@@ -87,11 +94,17 @@ Result<> EnrolledVm::look() {
   return movable;
 }
 
-// In any stage but the first, the agent is to decide whether the VM goes on.
+// Only libvirt can undo a handover, even one that has not stopped the VM.
+bool EnrolledVm::runs_in_handover() const {
+  return notes_.stage == Stage::kGuarded ||
+         (notes_.stage == Stage::kStopped && is_coming_back_ && was_left_running_);
+}
+
+// The agent is to decide whether a VM that may have been stopped goes on.
 void EnrolledVm::publish(const Result<>& movable) {
   wire::GuestStatus status;
   life_.tell(status);
-  if (notes_.stage != Stage::kFree) status.set_run(status.STOPPED);
+  if (notes_.stage == Stage::kStopped && !runs_in_handover()) status.set_run(status.STOPPED);
   status.set_foreign_ram(true);
   if (!movable) status.set_unmovable(movable.error());
   const MutexLock lock(mutex_);
@@ -175,6 +188,7 @@ Result<> EnrolledVm::check_paused() {
 // lock holds every other change back. What got in before either is found by the looks that follow.
 Result<Description> EnrolledVm::guard() {
   if (!offer_) return fail("its process was replaced after the move was offered");
+  is_coming_back_ = was_left_running_ = false;
   ram_keeper::start(ram_keeper_, domain_.host(), qemu_.pid());
   // This comes before the note, since only libvirt can undo what comes after that.
   Result<Description> description = domain_.give_up();
@@ -214,6 +228,8 @@ Result<Fd> EnrolledVm::save(const Description& description) {
   record_.on_stop(unix_time());
   clock_.on_stop(now());
   if (const Result<> stopped = monitor_.order("stop"); !stopped) return fail(stopped.error());
+  std::ignore = monitor_.read_events();
+  was_left_running_ = false;
   if (const Result<> paused = check_paused(); !paused) return fail(paused.error());
   if (const Result<> flushed = drives::flush(monitor_, *disks); !flushed) {
     return fail(flushed.error());
@@ -264,7 +280,7 @@ Result<> EnrolledVm::freeze(const libvirt::Handle& domain) {
 Result<> EnrolledVm::run() {
   if (has_shut_down()) return fail(kShutDown);
   const Result<> back = give_back();
-  publish({});
+  publish(runs_in_handover() ? back : Result<>());
   if (!back && domain_.is_absent() && !qemu_.ram().is_gone()) return fail(kDropped);
   return back && life_.has_disk_error() ? fail("a disk has failed: use `virsh resume`") : back;
 }
@@ -277,6 +293,7 @@ Result<> EnrolledVm::give_back() {
     return same;
   }
   if (!memory::set_run_mark(guest::kImageFd)) return fail_with_errno("can't mark the image");
+  is_coming_back_ = true;
   saved_state_ = Fd();
   qemu_.thaw();
   if (Result<> released = qemu_.release(domain_.finder(), long_job_); !released) return released;
@@ -359,6 +376,9 @@ Result<Duration> EnrolledVm::tend() {
   if (saved_state_) {
     std::ignore = qemu_.freeze();  // in case somebody has sent QEMU a SIGCONT
     if (life_.is_disturbed()) memory::set_run_mark(guest::kImageFd);
+  } else if (runs_in_handover()) {
+    silence_.on_question();
+    std::ignore = run();  // the agent asks that only of a VM that is stopped
   } else if (notes_.stage == Stage::kFree && life_.is_look_due()) {
     // libvirt may have passed on an ended process's last command only now.
     if (qemu_.ram().is_held()) std::ignore = qemu_.release(domain_.finder(), long_job_);
@@ -366,7 +386,8 @@ Result<Duration> EnrolledVm::tend() {
     ram_keeper_.is_running();  // reaps it
     publish(look());
   }
-  const bool may_stay = is_stopped && !memory::ControlBlock::may_have_left(guest::kControlBlockFd);
+  const bool may_stay = is_stopped && !runs_in_handover() &&
+                        !memory::ControlBlock::may_have_left(guest::kControlBlockFd);
   return may_stay ? kIntervalBeforeCommit : kTendInterval;
 }
 
@@ -376,7 +397,7 @@ std::string EnrolledVm::explain_end() {
   saved_state_ = Fd();
   long_job_.reset();
   if (notes_.stage == Stage::kStopped && !withdraw_from_move()) return "QEMU ended";
-  const Result<std::string> ending = life_.judge_end(domain_.finder());
+  const Result<std::string> ending = life_.judge_end(domain_.finder(), log_.last_words());
   // This comes first, since the agent ends this process once it has heard.
   keep_domain();
   domain_.leave_defined();

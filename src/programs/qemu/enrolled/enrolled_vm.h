@@ -7,6 +7,7 @@
 #include "programs/qemu/enrolled/blocks.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
 #include "programs/qemu/enrolled/life.h"
+#include "programs/qemu/enrolled/qemu_log.h"
 #include "programs/qemu/enrolled/silence.h"
 #include "programs/qemu/run_record.h"
 
@@ -50,6 +51,7 @@ class EnrolledVm final : public Driver {
 
   Result<> enter(Stage stage);
   Result<> look();
+  bool runs_in_handover() const;
   void publish(const Result<>& movable);
   Result<> note_opened_files();
   Result<int> libvirts_state() const;
@@ -67,6 +69,7 @@ class EnrolledVm final : public Driver {
   Domain& domain_;
   Qmp& monitor_;
   ForeignQemu qemu_;
+  QemuLog log_;
   Notes notes_;
   Silence silence_;
   Life life_;
@@ -74,7 +77,9 @@ class EnrolledVm final : public Driver {
   ClockKeeper clock_;
   Keeper ram_keeper_;
   Time check_keeper_at_;
-  bool watches_domain_ = false;  // not in a handover that an earlier process began
+  bool watches_domain_ = false;    // not in a handover that an earlier process began
+  bool is_coming_back_ = false;    // this process has begun to undo the handover
+  bool was_left_running_ = false;  // by a libvirtd that ended in the handover
   OpenedFiles opened_;
   BitmapCopies bitmaps_;
   std::string drives_;  // their summary when opened_ was made

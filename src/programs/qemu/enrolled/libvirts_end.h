@@ -17,8 +17,9 @@ class LibvirtsEnd {
  public:
   static constexpr const char* kKeepersCommand = "keep-monitor";
 
-  // For each new libvirtd. False if none is connected, or if we may not look into it.
-  bool keep(const memory::ForeignRam& qemu, const HostSettings& host);
+  // For each new libvirtd. False if none is connected, or if we may not look into it. The
+  // keeper writes its kLastStatusEvent to `events`.
+  bool keep(const memory::ForeignRam& qemu, const HostSettings& host, const Fd& events);
   // Whether that is worth another call, since a keeper has ended. It says so once for each.
   bool has_lost_a_keeper();
   // The keeper's whole work.

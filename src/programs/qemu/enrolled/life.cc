@@ -1,5 +1,7 @@
 #include "programs/qemu/enrolled/life.h"
 
+#include <csignal>
+
 #include "base/clock.h"
 #include "base/files.h"
 #include "programs/qemu/driver.h"
@@ -51,6 +53,9 @@ void Life::on_event(const Json& event) {
     shutdown_cause_ = text_at(event, "/data/reason");
   } else if (name == "GUEST_PANICKED" && text_at(event, "/data/action") != "run") {
     state_ = "guest-panicked";
+  } else if (name == kConnectedEvent) {
+    libvirts_pid_ = static_cast<pid_t>(number_at(event, "/data/pid"));
+    return;
   } else if (name == kEndedEvent) {
     libvirts_ending_ = number_at(event, "/data/detail");
   } else if (name != "STOP" && name != "RESUME") {
@@ -124,7 +129,8 @@ void Life::tell(wire::GuestStatus& status) const {
   status.set_reboots(notes_.reboots);
 }
 
-Result<std::string> Life::judge_end(const std::function<Result<libvirt::Handle>()>& find_domain) {
+Result<std::string> Life::judge_end(const std::function<Result<libvirt::Handle>()>& find_domain,
+                                    const std::string& last_words) {
   for (const Time give_up_at = now() + kTimeForLibvirtToTell;
        !libvirts_ending_ && now() < give_up_at; std::this_thread::sleep_for(10ms)) {
     std::ignore = monitor_.read_events();
@@ -141,6 +147,11 @@ Result<std::string> Life::judge_end(const std::function<Result<libvirt::Handle>(
         std::pair(VIR_DOMAIN_EVENT_STOPPED_MIGRATED, VIR_DOMAIN_SHUTOFF_MIGRATED),
         std::pair(VIR_DOMAIN_EVENT_STOPPED_SAVED, VIR_DOMAIN_SHUTOFF_SAVED)}) {
     if (libvirts_ending_ == event) ending.libvirts_reason = reason;
+  }
+  // A libvirtd that lives can say for itself why it ended QEMU.
+  if (!libvirts_ending_ && libvirts_pid_ != 0 && signaller_in(last_words) == libvirts_pid_ &&
+      ::kill(libvirts_pid_, 0) != 0 && errno == ESRCH) {
+    ending.libvirts_reason = VIR_DOMAIN_SHUTOFF_DESTROYED;
   }
   return judge(ending, find_domain);
 }

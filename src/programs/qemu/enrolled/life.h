@@ -30,7 +30,8 @@ class Life {
 
   // For a QEMU that has ended: GuestStatus.ending if that was asked for, and otherwise the cause of
   // the VM's death. It may wait a few seconds for libvirt.
-  Result<std::string> judge_end(const std::function<Result<libvirt::Handle>()>& find_domain);
+  Result<std::string> judge_end(const std::function<Result<libvirt::Handle>()>& find_domain,
+                                const std::string& last_words);
 
  private:
   void limit_wait_for_reboot();
@@ -53,6 +54,7 @@ class Life {
   Time may_reboot_again_until_;  // for a second one, of which libvirt makes no note
   std::string shutdown_cause_;
   std::optional<int64_t> libvirts_ending_;
+  pid_t libvirts_pid_ = 0;  // of the last that was seen to be connected
 };
 
 }  // namespace ferry::qemu::enrolled

@@ -44,7 +44,7 @@ class Relay {
     looks_for_end_ |= end_.has_lost_a_keeper();
     if (!looks_for_end_) return;
     if (const Result<memory::ForeignRam> qemu = memory::ForeignRam::open(guest::kImageFd)) {
-      looks_for_end_ = !end_.keep(*qemu, host_) && !has_reached_qemu_;
+      looks_for_end_ = !end_.keep(*qemu, host_, events_) && !has_reached_qemu_;
     }
   }
 
