@@ -57,8 +57,12 @@ Result<> DomainLister::start() {
   Fd ours(ends[0]);
   const Fd theirs(ends[1]);
   const Fd nowhere(::open("/dev/null", O_WRONLY | O_CLOEXEC));
-  Result<Process> spawned = Process::spawn(
-      {runtime_.options.qemu_command("list-domains"), nowhere.get(), {theirs.get()}});
+  // It is no option, since an older ferry-qemu would refuse that.
+  const Fd run_dir(::open(runtime_.options.run_dir.c_str(), O_PATH | O_CLOEXEC));
+  if (!run_dir) return fail_with_errno("can't ask libvirt");
+  Result<Process> spawned = Process::spawn({runtime_.options.qemu_command("list-domains"),
+                                            nowhere.get(),
+                                            {theirs.get(), run_dir.get()}});
   if (!spawned) return fail(spawned.error());
   process_ = std::move(*spawned);
   socket_ = std::move(ours);

@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/files.h"
 #include "io/memory/control_block.h"
+#include "programs/qemu/departed_tpms.h"
 #include "programs/qemu/domain_xml.h"
 #include "programs/qemu/leftovers.h"
 #include "programs/qemu/rendezvous.h"
@@ -54,7 +55,11 @@ Result<> ChangeGuard::pin(const libvirt::Handle& domain, const std::string& tpm)
   if (!keeper_.is_running()) {
     const std::string id = std::to_string(::virDomainGetID(domain.get()));
     std::vector<std::string> words{kKeepersCommand, domain_, id};
-    if (!tpm.empty()) words.push_back("--tpm=" + tpm);
+    if (!tpm.empty()) {
+      words.insert(words.end(), {"--tpm=" + tpm, "--folder=" + folder_.string()});
+      // A full run folder must not hold up an evacuation.
+      std::ignore = write_file(tpm_note_in(folder_), tpm, Readers::kOwner);
+    }
     if (Result<> started = keeper_.start(std::move(words), host_); !started) return started;
     if (Result<> shared = peer_ ? keeper_.share(peer_) : Result<>(); !shared) return shared;
   }
@@ -184,9 +189,17 @@ void ChangeGuard::outlast(unsigned id, const std::string& tpm) {
   }
   const bool has_arrived = memory::ControlBlock::has_completed_its_move(Keeper::kControlBlockFd);
   const bool is_finished = domain && finish_departure(*domain, has_arrived);
+  const bool owes_erasure = has_arrived && !tpm.empty();
+  const auto remove_note = [this] {
+    ::unlink(tpm_note_in(folder_).c_str());
+    ::unlink(departed_tpm_of(folder_, domain_).c_str());
+  };
+  if (owes_erasure && is_finished) remove_note();
   hang_up(Keeper::take_shared());  // the lock's connection
   clear_away(domain);
-  if (has_arrived && !is_finished && !tpm.empty()) erase_tpm(host_, tpm);
+  if (!owes_erasure || is_finished) return;
+  erase_tpm(host_, tpm);
+  remove_note();
 }
 
 // If libvirt fails meanwhile, the pin stays, and clear_abandoned() tries again.

@@ -28,8 +28,9 @@ class ChangeGuard {
  public:
   static constexpr const char* kKeepersCommand = "keep-guard";
 
-  ChangeGuard(HostSettings host, std::string domain)
-      : host_(std::move(host)), domain_(std::move(domain)) {}
+  // The folder is the guest's. Only pin() and outlast() need it.
+  ChangeGuard(HostSettings host, std::string domain, std::filesystem::path folder = {})
+      : host_(std::move(host)), domain_(std::move(domain)), folder_(std::move(folder)) {}
 
   // Call them in this order. Each may be repeated, which replaces a keeper that has been killed.
   // Without the right to make a pin we go on, since a VM's process can't be given that later.
@@ -58,6 +59,7 @@ class ChangeGuard {
 
   const HostSettings host_;
   const std::string domain_;
+  const std::filesystem::path folder_;
   Fd pin_;
   bool has_set_aside_ = false;
   Keeper keeper_;

@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/files.h"
 #include "io/memory/control_block.h"
+#include "programs/qemu/departed_tpms.h"
 #include "programs/qemu/domain_xml.h"
 #include "programs/qemu/rendezvous.h"
 
@@ -83,6 +84,23 @@ Result<> finish_erasing_tpm(virConnect* connection, const std::string& uuid) {
   if (!found) return fail(found.error());
   if (!*found) return {};
   return libvirt::check(::virDomainUndefineFlags((*found)->get(), VIR_DOMAIN_UNDEFINE_TPM));
+}
+
+void erase_departed_tpm(const HostSettings& host, const std::filesystem::path& note) {
+  const Result<std::string> uuid = read_file(note);
+  if (!uuid) return;
+  erase_tpm(host, *uuid);
+  ::unlink(note.c_str());
+}
+
+void erase_departed_tpms(const HostSettings& host, const std::filesystem::path& run_dir) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(departed_tpms_in(run_dir), error), end;
+       !error && entry != end; entry.increment(error)) {
+    const std::string domain = entry->path().filename();
+    if (::access(host.pin_of(domain).c_str(), F_OK) == 0) continue;
+    if (const Result<Fd> turn = Leftovers::take_turn(domain)) erase_departed_tpm(host, *entry);
+  }
 }
 
 // The turn is the name of a socket, so it is free again however its holder ends.

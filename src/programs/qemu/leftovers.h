@@ -11,6 +11,10 @@ namespace ferry::qemu {
 void erase_tpm(const HostSettings& host, const std::string& uuid);
 // Completes an erase_tpm() that was killed halfway, which has left that UUID taken.
 Result<> finish_erasing_tpm(virConnect* connection, const std::string& uuid);
+// Does what a file of departed_tpms.h asks for, if it is there. The caller must have the turn.
+void erase_departed_tpm(const HostSettings& host, const std::filesystem::path& note);
+// The same for each whose keeper has gone.
+void erase_departed_tpms(const HostSettings& host, const std::filesystem::path& run_dir);
 
 // What a destination's copy leaves behind, if it ends before libvirt has been given its definition.
 struct Leftovers {
