@@ -1,13 +1,17 @@
-# libvirt-withheld-proof-ends-with-its-vm: a VM that shuts down while its proof is withheld can't be enrolled again
+# libvirt-withheld-proof-ends-with-its-vm: a VM that shut down while its proof was withheld could not be enrolled again
 
-**Open.** Nothing is erased.
+**Fixed.**
 
 **Found by.** An independent check of [an earlier fix](libvirt-source-called-dead-can-never-be-emptied.md), by a model.
 
-**How it shows.** A destination fails to flush a TPM's state, its source is wrongly declared dead, and the VM is then shut down before it moves on. The source keeps its image, so the VM can't be enrolled again, and that host's evacuation fails.
+**How it showed.** A destination failed to flush a TPM's state, its source was wrongly declared dead, and the VM was then shut down before it had moved on. The source kept its image, so the VM could not be enrolled again, and that host's evacuation failed.
 
-**Cause.** The proof ends with the guest's process, and nothing else but a deletion frees an image.
+**Cause.** The proof ends with the guest's process, and nothing else but a deletion freed an image.
 
-**Fix.** None has been tried. That source has the only saved state, so it would have to free the image and keep the files.
+**Fix.** An image that was handed over before the shutdown no longer keeps the VM from starting on another host. That start is an operator's word, so the leader then deletes the image. Its host keeps the TPM's state, since no proof has come. Until then it says what it waits for.
 
-**Test.** `withheld_proof_is_shown_too_soon off` is expected to fail.
+**What we did not do.** The leader could free the image at the shutdown. But one host's word would then free another's memory.
+
+**Test.** `withheld_proof_is_shown_too_soon off` was expected to fail before the fix. It now also starts the VM, evacuates the source, and checks that the state is kept.
+
+**Cost.** None.

@@ -47,13 +47,21 @@ def leave_the_only_copy_behind(fleet):
 def shut_down(fleet):
     assert fleet.b.libvirt.virsh("destroy", "web") == ""
     until(lambda: fleet.vm("web")["state"] == "shut_down", "its end", 30)
+    blocker = lambda: fleet.host(fleet.a.name).get("blocker", "")
+    says_why = within(10, lambda: "started again or deleted" in blocker())
     done = fleet.ferry(f"vm enrol web --host {fleet.b.name} --libvirt {fleet.b.libvirt.uri}")
-    if done.returncode != 0 and not fleet.host(fleet.a.name).get("blocker"):
-        evacuation = fleet.ferry(f"evacuate {fleet.a.name} --timeout 15")
-        return (
-            f"the VM can't be started again ({one_line(done.stderr)}), "
-            f"and its first host's evacuation says: {one_line(evacuation.stderr)}"
-        )
+    if done.returncode != 0:
+        return f"the VM can't be started again ({one_line(done.stderr)})"
+    if not says_why:
+        return "its first host did not say why it kept an image"
+    until(lambda: fleet.vm("web").get("enrolled"), "the enrolment", 60)
+    assert fleet.b.libvirt.virsh("start", "web") == ""
+    until(lambda: fleet.vm("web")["state"] == "running", "the VM to run", 60)
+    if (done := fleet.ferry(f"evacuate {fleet.a.name} --timeout 60")).returncode != 0:
+        return f"its first host's evacuation says: {one_line(done.stderr)}"
+    until(lambda: not fleet.a.libvirt.domains(), "its first host to forget it", 60)
+    if within(3, lambda: not tpm_state(fleet.a)):
+        return f"{fleet.a.name} has erased the only saved TPM"
 
 
 def check():

@@ -333,7 +333,7 @@ Reply create(Model& model, const api::VmRequest& request) {
   }
 
   // An old store may not know that it has been started already.
-  if (again && (!again->status->is_settled() || again->status->has_image ||
+  if (again && (!again->status->is_settled() || !again->status->has_only_handed_over_images ||
                 !(Observer::has_followed(*again) || model.cell->resynced))) {
     return refuse(Error::unavailable,
                   "a host may still have {}, and has yet to say that it has not", request.id());
@@ -347,6 +347,11 @@ Reply create(Model& model, const api::VmRequest& request) {
                ? refuse(Error::impossible, "no host in service can take {}{}", request.id(),
                         example_objection(model, spec))
                : refuse(Error::not_found, "there is no host '{}'", request.host());
+  }
+  if (again && contains(again->status->other_images, host)) {
+    return refuse(Error::conflict,
+                  "{} keeps an old image of {}: start it on another host, or delete it first",
+                  host->name(), request.id());
   }
   if (enrols) {
     const Result<> known = wire::take_outline(host->report->census(), spec);

@@ -237,6 +237,31 @@ TEST_F(RealVms, OneThatRunsAgainAfterItsShutdownIsEnrolledAsTheSameGuest) {
   EXPECT_EQ(rig.vm("web").state(), api::Vm::running);
 }
 
+TEST_F(RealVms, OneWhoseDomainRunsElsewhereAsItsHostDiesIsOnlyPresumedLost) {
+  const auto identify = [&](const char* host, const char* name, const char* uuid) {
+    wire::Census::Identity& domain = *rig.hosts[host].self.mutable_census()->add_identities();
+    domain.set_name(name);
+    domain.set_uuid(uuid);
+  };
+  for (const char* name : {"web", "db"}) {
+    rig.create(name, "r0h0", 512, kMachine);
+    identify("r0h0", name, name);
+    rig.hosts["r0h1"].self.mutable_census()->add_domains()->set_name(name);
+  }
+  identify("r0h1", "web", "web");
+  identify("r0h1", "db", "a namesake's");
+  rig.run(2s);
+  rig.hosts.power_off(rig.hosts["r0h0"]);
+  rig.hosts.power_on(rig.hosts["r0h0"]);
+  rig.hosts["r0h0"].self.mutable_census()->Clear();
+  for (int leaders = 0; leaders < 2; ++leaders) {
+    rig.run(10s);
+    EXPECT_EQ(rig.vm("web").state(), api::Vm::presumed_lost);
+    EXPECT_EQ(rig.vm("db").state(), api::Vm::lost);
+    rig.elect();
+  }
+}
+
 TEST_F(RealVms, AShutdownThatTheStoreHasForgottenIsNoLoss) {
   rig.create("web", "r0h0", 512, kMachine);
   rig.run(1s);

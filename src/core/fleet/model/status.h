@@ -108,6 +108,7 @@ struct VmStatus {
   std::string suspicion;  // why it is presumed lost
   bool moving = false;
   bool has_image = false;
+  bool has_only_handed_over_images = false;  // of generations before the recorded one
   bool runs_whole = false;
   bool enrolled = false;  // it is `stopped` only because its domain has yet to come under Ferry
   bool awaits_creation = false;

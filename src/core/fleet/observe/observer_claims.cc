@@ -1,6 +1,7 @@
 // What a host's report says of guests, and whether that host is believed (observed.h has the rule).
 #include "core/fleet/model/grants.h"
 #include "core/fleet/observe/observer.h"
+#include "wire/census.h"
 
 namespace ferry::fleet {
 namespace {
@@ -131,6 +132,9 @@ std::vector<int> Observer::list_images(const Host& host, const wire::Report& bef
     if (vm == nullptr) continue;
     std::erase_if(observed(*vm).copies,
                   [&](const Copy& copy) { return copy.host == &host && copy.index == index; });
+    if (&vm->host() == &host) {
+      observed(*vm).domain_uuid = wire::uuid_in(before.census(), vm->name());
+    }
     model_.touch(*vm);
   }
 

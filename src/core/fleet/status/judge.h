@@ -76,6 +76,7 @@ class Judge {
   void describe(const Vm& vm, Verdict& verdict) const;
 
   // judge_hosts.cc
+  static bool is_of_an_earlier_run(const Vm& vm, const wire::GuestReport& image);
   std::string keeps_only_files(const Host& host) const;
   std::string explain_state(const Host& host) const;
   void count_guests(const Host& host, HostStatus& status) const;

@@ -94,7 +94,8 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
     add(image.spec());
     status.has_disobedient_guest |= disobeys(image.condition());
     const Vm* vm = images[index++];
-    status.has_guest_orders |= vm == nullptr || vm->status->recorded.life == Life::DELETING;
+    status.has_guest_orders |= vm == nullptr || vm->status->recorded.life == Life::DELETING ||
+                               is_of_an_earlier_run(*vm, image);
     status.keeps_only_lost_images &=
         is_kept(image.state()) && vm && vm->status->recorded.life == Life::LOST;
   }
@@ -213,6 +214,11 @@ std::string Judge::keeps_only_files(const Host& host) const {
   for (const wire::GuestReport& image : host.report->guests()) {
     const Vm* vm = image.lock().empty() ? nullptr : find(model_.vms(), image.spec().vm());
     if (vm == nullptr || !vm->spec->has_machine()) continue;
+    const VmStatus::Recorded& recorded = vm->status->recorded;
+    if (recorded.shut_down && image.generation() < recorded.generation) {
+      return fmt::format("keeps an old image of {}, until that VM is started again or deleted",
+                         vm->name());
+    }
     for (const Copy& copy : observed(*vm).copies) {
       const wire::GuestReport& later = copy.host->report->guests(copy.index);
       if (!later.withholds_proof() || later.generation() != image.generation() + 1) continue;
@@ -334,6 +340,13 @@ std::vector<Orders::Verdict> Judge::verdicts_for(const Host& host) const {
   return verdicts;
 }
 
+// A proof that was withheld ends with its VM's run. An operator who starts that VM again gives the
+// image up. Its host keeps the VM's TPM, since no proof has come.
+bool Judge::is_of_an_earlier_run(const Vm& vm, const wire::GuestReport& image) {
+  return image.state() == wire::GuestReport::KEPT && !is_hearsay(vm) &&
+         image.generation() + 1 < vm.spec->restarted_as();
+}
+
 // A deletion that is only remembered may be from an old store, so it ends no image that can run.
 std::vector<Orders::Delete> Judge::deletions_for(const Host& host) const {
   std::vector<Orders::Delete> deletions;
@@ -342,7 +355,8 @@ std::vector<Orders::Delete> Judge::deletions_for(const Host& host) const {
     const bool is_remembered = vm ? vm->status->recorded.life == Life::DELETING
                                   : model_.deletions->contains(image.spec().vm());
     const bool is_unwanted =
-        is_remembered && (is_kept(image.state()) || (vm && vm->intent->deletes()));
+        (is_remembered && (is_kept(image.state()) || (vm && vm->intent->deletes()))) ||
+        (vm && is_of_an_earlier_run(*vm, image));
     if (!is_unwanted || observed(host).quarantined) continue;
     deletions.emplace_back().set_vm(image.spec().vm());
     deletions.back().set_generation(image.generation());
