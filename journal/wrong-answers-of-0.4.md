@@ -21,19 +21,19 @@
 | A backup's labels stay | [backup-labels-stay](bugs/status-backup-labels-stay.md) |
 | `patch-host` fails a host that is stopping | [patch-host-fails-a-host-that-is-stopping](bugs/deploy-patch-host-fails-a-host-that-is-stopping.md) |
 | `ferry plan` ignores NUMA nodes | It now says that it can't count them |
+| A destroy shows as `lost` if libvirtd dies before it has reached QEMU's monitor | [destroy-by-a-new-libvirtd-is-a-loss](bugs/libvirt-destroy-by-a-new-libvirtd-is-a-loss.md) |
+| An enrolled domain that left just before its host died is called lost | [migrated-domain-is-called-lost](bugs/libvirt-migrated-domain-is-called-lost.md), if another host of its cell runs it |
+| An evacuation ends before a killed process has, if the agent restarts just then | [restarted-agent-forgets-a-dying-process](bugs/guest-restarted-agent-forgets-a-dying-process.md) |
+| A CPU model with `check='none'` is refused | [unchecked-cpu-is-refused](bugs/libvirt-unchecked-cpu-is-refused.md). On real processes, an emulated `Icelake-Server` was then created and moved, and was refused with `check='partial'` |
 | | **Run** |
 | A define on a waiting copy stays behind | Real: [define-on-a-waiting-copy](bugs/libvirt-define-on-a-waiting-copy.md) |
 | A restored roll misjudges reboots | A host that is heard late [is not failed](open-leads.md#settled). That a crash before a planned reboot is forgiven was not run |
 | `ferry-check-config` misses a drop-in's flags | Real. Given an `agent.toml` with no `memory-mib`, it exits with 2 and names that option. [Fixed](bugs/config-check-overlooks-a-drop-in.md) |
 | | **Neither fixed nor run** |
-| A destroy shows as `lost` if libvirtd dies before it has reached QEMU's monitor | |
-| An enrolled domain that left just before its host died is called lost | |
-| An evacuation ends before a killed process has, if the agent restarts just then | By reading, only the agent's memory lists such processes |
 | A retracted loss shows again after a slip in the hosts file | |
 | `ferry plan` and a dry run disagree for 3 s after a host returns | |
 | A bricked host is not blamed in an outage of its rack | |
-| An enrolled VM with `placement='auto'` is not bound | |
-| A CPU model with `check='none'` is refused | True by reading. It is refused before any harm |
+| An enrolled VM with `placement='auto'` is not bound | True by reading, and [the guide](../docs/guides/large-vms.md) says so. Only a host with libvirt, `numad` and two nodes can show it |
 | A slow uplink is put down to its hosts | [Fixed for the planner](bugs/jobs-starved-uplink.md), but not for a roll or a concern |
 | ZFS's cache makes a host refuse guests that fit | It needs ZFS |
 | After going back to 0.3, some ends are not announced | 0.3's code can't be mended |

@@ -30,6 +30,7 @@
 
 Defining the domain earlier only moves that moment. Under another name, the flag [did outlast a rename](../experiments/defined_and_pinned.py), and the domain can be reached only by its UUID. But only a domain that is off can be renamed, so the copy would be defined from its start. And [in an experiment](../experiments/guards_for_a_waiting_copy.py), libvirt confirmed every change that had waited for such a copy with leases when its move was aborted.
 Outside the API, libvirtd reads a definition and its link in one step when it starts or gets SIGHUP. The agent may send that signal, and in the same experiment it did turn the flag on. But it also started a storage pool that was off and had autostart, which no arrival may do.
+By reading, a transient domain does get the flag if our call waits for a job while an undefine gets in first. But the domain must be persistent before that, with the flag off, and [a waiting copy can't be undefined](libvirt-define-on-a-waiting-copy.md).
 The same holds for a VM that comes back to a libvirtd that has forgotten its definition.
 
 *How narrow it is.* A define passes a job, but our next call waits for it. So the moment lasted as long as any dump or migration, and the scene `job` lost the command every time.

@@ -1,6 +1,6 @@
 """A source's ferry-qemu and its keeper both die in a handover. A `virsh autostart` is then confirmed there, and the VM arrives without it.
 
-With `enrolled` the VM was enrolled as it ran, so its QEMU outlives them. With `tpm` it has a TPM. A refusal passes.
+With `enrolled` the VM was enrolled as it ran, so its QEMU outlives them. With `tpm` it has a TPM. With `agent` the agent dies too. A refusal passes.
 Cause: libvirt's lock ended with those two, and the pin refuses only what rewrites the definition's file.
 """
 
@@ -26,9 +26,11 @@ def check():
     in_background(lambda: said.append(vm.virsh("autostart", on=bed.a)))
     assert not within(1, lambda: said), said
     freeze(ferry_qemu := vm.pid(bed.a))
+    start_agent = bed.a.crash() if "agent" in sys.argv else lambda: None
     for pid in *keepers_of(vm), ferry_qemu:
         os.kill(pid, signal.SIGKILL)
-    within(2, lambda: said)
+    within(20 if "agent" in sys.argv else 2, lambda: said)
+    start_agent()
     bed.release()
     move.completes()
     bed.virsh_shows(vm)
