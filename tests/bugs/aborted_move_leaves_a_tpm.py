@@ -5,7 +5,10 @@ With `control` an operator aborts the move instead.
 Cause: ControlBlock::judge_arrival takes the SourceGone of a live source's abort (HOST_GONE) for a death, and says kNeverStarts.
 """
 
-from libvirt_rig import *
+import sys
+
+from fleet import Fleet, until, within
+from libvirt_rig import domain_xml, run
 from tests.integration.test_vm_devices import TPM, tpm_state
 
 CONTROL = "control" in sys.argv

@@ -8,7 +8,10 @@ Cause: libvirt does not reconnect to a domain whose saved status has no pid yet,
 import re
 import subprocess
 
-from libvirt_rig import *
+import sys
+
+from fleet import ENDED, Fleet, MODE, sandbox, until, within
+from libvirt_rig import domain_xml, run
 
 
 def hold_after_first_status(host):

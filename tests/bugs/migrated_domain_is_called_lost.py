@@ -7,7 +7,10 @@ Cause: the leader went only by the last report of the VM's own host.
 
 import re
 
-from libvirt_rig import *
+import sys
+
+from fleet import Fleet, sandbox, until, within
+from libvirt_rig import domain_xml, run
 
 
 def start_plain(host):

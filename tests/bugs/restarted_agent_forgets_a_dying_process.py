@@ -7,7 +7,10 @@ Breaks P58. Cause: only the agent's memory listed the processes that it had kill
 
 import ctypes
 
-from admitted_rig import *
+import os
+
+from admitted_rig import crash_agent, pid_of
+from fleet import Fleet, Path, main, until, within
 
 
 PTRACE_CONT, PTRACE_SEIZE, PTRACE_O_TRACEEXIT, PTRACE_EVENT_EXIT = 7, 0x4206, 0x40, 6

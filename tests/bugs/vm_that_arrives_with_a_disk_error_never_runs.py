@@ -6,7 +6,12 @@ Cause: QEMU repeats the failed request at `cont`, and may send RESUME, BLOCK_IO_
 that only if it knew of an error before, which a destination does not. Vm::run() then applies kRunEnded, which turns kStopped into kRunning.
 """
 
-from libvirt_rig import *
+import contextlib
+import json
+import sys
+
+from fleet import Fleet, MODE, sandbox, system, until
+from libvirt_rig import disk_xml, domain_xml, is_stamped, run, stamper
 
 CONTROL = "control" in sys.argv
 TRIES = 6
