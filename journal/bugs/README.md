@@ -14,9 +14,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
 | [keys-stolen-key-keeps-its-move](keys-stolen-key-keeps-its-move.md) | a revoked key resumes a move after its host has a new one |
 | [libvirt-dead-keeper-leaves-a-tpm-behind](libvirt-dead-keeper-leaves-a-tpm-behind.md) | a source keeps a VM's TPM if its keeper dies too, and its libvirtd or agent then restarts |
+| [libvirt-crash-leaves-a-phantom-domain](libvirt-crash-leaves-a-phantom-domain.md) | a crash of libvirtd as it starts a new VM leaves a paused domain for ever |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
-| [libvirt-withheld-proof-ends-with-its-vm](libvirt-withheld-proof-ends-with-its-vm.md) | a VM that shuts down while its proof is withheld can't be enrolled again |
+| [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
 | [rolls-hung-and-vetoed-guests-stop-a-roll](rolls-hung-and-vetoed-guests-stop-a-roll.md) | a host with a hung guest and a vetoed one keeps a roll of width one from all other hosts |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
@@ -33,6 +34,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (677)
+## Fixed (673)
+## Fixed (675)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -257,6 +260,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [guest-hang-before-the-first-run](guest-hang-before-the-first-run.md) | a move whose guest hung between its Load and its Run stood at 99%, and did not say why |
 | [guest-old-process-outlives-an-evacuation](guest-old-process-outlives-an-evacuation.md) | an evacuation completed before its last guest's old process had ended |
 | [guest-opens-for-nothing](guest-opens-for-nothing.md) | an escaped model guest could still empty another guest's image, and change its agent's files' modes |
+| [guest-restarted-agent-forgets-a-dying-process](guest-restarted-agent-forgets-a-dying-process.md) | a restarted agent called its host safe while a process that it had killed was still ending |
 | [guest-second-end-is-lost](guest-second-end-is-lost.md) | the leader could miss a move's second end, and so a guest's run on two hosts |
 | [guest-second-run-of-a-dead-guest](guest-second-run-of-a-dead-guest.md) | a guest that had run twice was never said to have, if it died before its source was heard |
 | [guest-second-run-untold](guest-second-run-untold.md) | a guest ran on both hosts, and its move stayed `completed` |
@@ -387,6 +391,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-rotation-voids-a-terms-proof](keys-rotation-voids-a-terms-proof.md) | after a rotation and a restore, a cell's only host that had not rebooted was locked out |
 | [keys-withdrawal-reaches-one-controller](keys-withdrawal-reaches-one-controller.md) | a revoked key or a removed token still worked at a controller with an older file |
 | [libvirt-abort-spoils-a-bitmap](libvirt-abort-spoils-a-bitmap.md) | an abort after the Load spoilt a qcow2 disk's backup bitmaps |
+| [libvirt-aborted-move-leaves-a-tpm](libvirt-aborted-move-leaves-a-tpm.md) | a destination kept its waiting copy's TPM if the source gave the move up |
 | [libvirt-arrival-takes-an-unknown-domains-cpu](libvirt-arrival-takes-an-unknown-domains-cpu.md) | an arriving VM was pinned to a CPU that a domain outside Ferry had to itself |
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-autostart-gaps](libvirt-autostart-gaps.md) | `virsh autostart --disable` is confirmed beside Ferry's undefine or define, and is lost |
@@ -401,13 +406,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-command-changes-what-a-vm-reads](libvirt-command-changes-what-a-vm-reads.md) | the command before a move could change a VM's file of UEFI variables, or a backing file |
 | [libvirt-command-meets-the-stop](libvirt-command-meets-the-stop.md) | a command of libvirt's that met a VM's stop ended the VM, or lost its writes |
 | [libvirt-cpu-feature-is-lost](libvirt-cpu-feature-is-lost.md) | a VM moved to a host that lacked one of its CPU features |
+| [libvirt-crash-leaves-a-phantom-copy](libvirt-crash-leaves-a-phantom-copy.md) | a crash of libvirtd as it started a waiting copy left a paused domain for ever |
 | [libvirt-creation-changes-the-definition](libvirt-creation-changes-the-definition.md) | a new VM's definition lacked its optional disks, and parts of its `<metadata>` |
 | [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
+| [libvirt-dead-keeper-leaves-a-tpm-behind](libvirt-dead-keeper-leaves-a-tpm-behind.md) | a source kept a VM's TPM if its keeper died too, and its libvirtd or agent then restarted |
 | [libvirt-dead-keeper-lets-a-change-in](libvirt-dead-keeper-lets-a-change-in.md) | a source confirmed `virsh autostart` once its `ferry-qemu` and the keeper had died |
 | [libvirt-dead-source-process-leaves-a-tpm-behind](libvirt-dead-source-process-leaves-a-tpm-behind.md) | a source kept a VM's TPM if its copy ended before the move did |
 | [libvirt-definition-in-a-handover](libvirt-definition-in-a-handover.md) | a `virsh define` that succeeded while a cut held the handover was thrown away |
 | [libvirt-definition-on-the-destination](libvirt-definition-on-the-destination.md) | a `virsh define` on a destination's waiting copy was thrown away |
 | [libvirt-delete-does-not-close-the-disks](libvirt-delete-does-not-close-the-disks.md) | `ferry vm delete` lost writes that `virsh destroy` keeps |
+| [libvirt-destroy-by-a-new-libvirtd-is-a-loss](libvirt-destroy-by-a-new-libvirtd-is-a-loss.md) | a `virsh destroy` was called a loss if its libvirtd died before QEMU had greeted it |
 | [libvirt-destroy-in-the-stop](libvirt-destroy-in-the-stop.md) | a source that was destroyed between its stop and the commit ran on elsewhere, or was called lost and defined on no host |
 | [libvirt-destroy-shows-as-lost](libvirt-destroy-shows-as-lost.md) | a `virsh destroy` whose libvirtd dies just after its signal shows as `lost` |
 | [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
@@ -450,6 +458,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-macvtap-stays-down](libvirt-macvtap-stays-down.md) | a VM with a macvtap card has no network after its move or its creation |
 | [libvirt-managed-save](libvirt-managed-save.md) | a VM was started beside an old managed save of itself |
 | [libvirt-memory-binding-is-lost](libvirt-memory-binding-is-lost.md) | a domain's `<numatune>` did not bind its RAM |
+| [libvirt-migrated-domain-is-called-lost](libvirt-migrated-domain-is-called-lost.md) | a VM that `virsh migrate` had taken away was called lost when its old host died |
 | [libvirt-missed-reboot-holds-too-briefly](libvirt-missed-reboot-holds-too-briefly.md) | a `virsh reboot` that Ferry had missed held an enrolled VM for only 5 minutes |
 | [libvirt-missing-guards-fail-open](libvirt-missing-guards-fail-open.md) | hosts took VMs whose QEMU runs as root, and moved VMs under sanlock |
 | [libvirt-move-erases-the-console-log](libvirt-move-erases-the-console-log.md) | every move, even an aborted one, erased a VM's console log |
@@ -482,6 +491,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-rollback-of-an-early-snapshot](libvirt-rollback-of-an-early-snapshot.md) | a rollback in a VM's definition was undone, if its snapshot was taken just after a move |
 | [libvirt-rollback-undone](libvirt-rollback-undone.md) | a move undid a rollback in a VM's definition |
 | [libvirt-rom-size-is-found-after-the-stop](libvirt-rom-size-is-found-after-the-stop.md) | a ROM or firmware of another size was refused only after the VM had stopped |
+| [libvirt-running-enrolled-vm-is-shown-as-stopped](libvirt-running-enrolled-vm-is-shown-as-stopped.md) | a running enrolled VM was shown as stopped if libvirtd died inside its handover |
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-saved-definition-not-synced](libvirt-saved-definition-not-synced.md) | a domain was undefined before the copy of its definition was on disk |
 | [libvirt-second-reboot](libvirt-second-reboot.md) | a guest that had ignored one `virsh reboot` could be left off by a second |
@@ -511,11 +521,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-unheard-reboot-pins-a-vm](libvirt-unheard-reboot-pins-a-vm.md) | an enrolled VM that rebooted while libvirtd restarted could never move |
 | [libvirt-unwatched-end-is-a-loss](libvirt-unwatched-end-is-a-loss.md) | an enrolled VM that was shut down while it had no `ferry-qemu` was called lost |
 | [libvirt-valid-domains-are-misread](libvirt-valid-domains-are-misread.md) | domains that libvirt takes were refused, for false reasons |
+| [libvirt-vm-arrives-with-a-disk-error](libvirt-vm-arrives-with-a-disk-error.md) | a VM that moved while its storage was full stayed stopped, and was shown as running |
 | [libvirt-waiting-backup-keeps-a-vm-stopped](libvirt-waiting-backup-keeps-a-vm-stopped.md) | an enrolled VM stayed stopped after an abort for as long as a backup lasted |
 | [libvirt-waiting-command-kills-an-enrolled-vm](libvirt-waiting-command-kills-an-enrolled-vm.md) | a command that waited in a handover ended an enrolled VM's QEMU |
 | [libvirt-waiting-command](libvirt-waiting-command.md) | a command that had waited out a refused handover ended the VM, or left its definition on an old disk |
 | [libvirt-waiting-enrolment-is-lost](libvirt-waiting-enrolment-is-lost.md) | a running VM is announced as lost if the host that it is enrolled on reboots before it arrives |
 | [libvirt-watchdog-at-the-stop](libvirt-watchdog-at-the-stop.md) | a move ran a VM again that its watchdog had paused as it was saved |
+| [libvirt-withheld-proof-ends-with-its-vm](libvirt-withheld-proof-ends-with-its-vm.md) | a VM that shut down while its proof was withheld could not be enrolled again |
 | [libvirt-withheld-proof-is-shown-too-soon](libvirt-withheld-proof-is-shown-too-soon.md) | a host erased the only saved TPM of a VM when that VM's next move began |
 | [arriving-guest-takes-its-memory-twice](memory-arriving-guest-takes-its-memory-twice.md) | a split guest without huge pages took nearly twice its size |
 | [enrolled-vms-room-is-given-away](memory-enrolled-vms-room-is-given-away.md) | a host gave a guest the memory that a running domain had yet to touch |
