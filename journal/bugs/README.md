@@ -36,6 +36,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 ## Fixed (677)
 ## Fixed (673)
 ## Fixed (675)
+## Fixed (676)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -441,6 +442,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-failed-flush-outlasts-its-source](libvirt-failed-flush-outlasts-its-source.md) | a move never ended once its destination had failed to flush a TPM or UEFI variables |
 | [libvirt-failed-write-passes-for-flushed](libvirt-failed-write-passes-for-flushed.md) | a move completed although its destination had failed to write a TPM's state or UEFI variables |
 | [libvirt-full-tmp-keeps-the-disks](libvirt-full-tmp-keeps-the-disks.md) | with /tmp full, a VM could not run again after an aborted move |
+| [libvirt-given-back-vm-loses-its-autostart](libvirt-given-back-vm-loses-its-autostart.md) | an enrolled VM lost its autostart if its `ferry-qemu` died as it defined the domain again |
 | [libvirt-guard-holds-a-host-up](libvirt-guard-holds-a-host-up.md) | the guard of a handover hung libvirtd, kept VMs on their host, or outlasted its move |
 | [libvirt-host-refuses-its-own-cpu](libvirt-host-refuses-its-own-cpu.md) | a host refused a CPU that it was running |
 | [libvirt-hung-data-disk-strands-a-vm](libvirt-hung-data-disk-strands-a-vm.md) | a real VM could not leave a host whose data disk hung |

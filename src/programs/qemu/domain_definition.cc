@@ -14,6 +14,9 @@ namespace {
 
 constexpr Duration kLongestShortJob = 1s;
 constexpr Duration kTimeToSaveOffer = 15s;
+// In the guest's folder, from a define until autostart is on. Only this tells the next process of
+// an enrolled VM that nobody has turned it off.
+constexpr const char* kOwesAutostart = "owes-autostart";
 constexpr const char* kTakesSnapshot = "libvirt is taking a snapshot of it";
 
 bool goes_on(bool (*is_so)(const libvirt::Handle&), const libvirt::Handle& domain) {
@@ -117,6 +120,7 @@ Result<> Domain::prepare_for_early_end(const libvirt::Handle& copy, const std::s
 
 void Domain::follow_ended_process(const std::string& description) {
   guard_.lift_for_ended_process();
+  owes_autostart_ = ::access((folder_ / kOwesAutostart).c_str(), F_OK) == 0;
   const Result<Description> last = Description::parse(description);
   if (!last || last->definition.empty()) return;
   offered_outside_ = last->outside;
@@ -225,6 +229,7 @@ Result<> Domain::add_late_disks(const libvirt::Handle& domain) {
 
 // Gives libvirt the definition that it lacks.
 Result<> Domain::define(virConnect* connection) {
+  if (owes_autostart_) std::ignore = write_file(folder_ / kOwesAutostart, "", Readers::kOwner);
   const Result<libvirt::Handle> defined =
       libvirt::take(::virDomainDefineXML(connection, under_ferry(undefined_).c_str()));
   if (!defined) return fail(defined.error());
@@ -239,6 +244,7 @@ Result<> Domain::restore_autostart(const libvirt::Handle& domain) {
   if (!owes_autostart_) return {};
   Result<> set = libvirt::check(::virDomainSetAutostart(domain.get(), 1));
   owes_autostart_ = !set;
+  if (set) ::unlink((folder_ / kOwesAutostart).c_str());
   std::ignore = sync_to_disk({host_.libvirt_definitions + "/autostart"});
   return set;
 }
