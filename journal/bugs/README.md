@@ -13,7 +13,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
 | [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
 | [keys-stolen-key-keeps-its-move](keys-stolen-key-keeps-its-move.md) | a revoked key resumes a move after its host has a new one |
-| [libvirt-dead-keeper-leaves-a-tpm-behind](libvirt-dead-keeper-leaves-a-tpm-behind.md) | a source keeps a VM's TPM if its keeper dies too, and its libvirtd or agent then restarts |
 | [libvirt-crash-leaves-a-phantom-domain](libvirt-crash-leaves-a-phantom-domain.md) | a crash of libvirtd as it starts a new VM leaves a paused domain for ever |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
@@ -33,10 +32,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (677)
-## Fixed (673)
-## Fixed (675)
-## Fixed (676)
+## Fixed (687)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
