@@ -33,6 +33,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (687)
+## Fixed (677)
+## Fixed (673)
+## Fixed (669)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -166,6 +169,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
 | [cells-forget-a-job-one-by-one](cells-forget-a-job-one-by-one.md) | an old job changed, or got 404, as its cells forgot it |
 | [cells-host-heard-before-its-record](cells-host-heard-before-its-record.md) | a host that changed its cell could be heard before its record was taken over |
+| [cells-merge-brings-back-a-deleted-guest](cells-merge-brings-back-a-deleted-guest.md) | a merge of cells brought back a deleted guest, as presumed lost |
 | [cells-merged-cell-leaves-half-a-write](cells-merged-cell-leaves-half-a-write.md) | a cell that was merged away could leave half of a decision to its heir |
 | [cells-merged-cell-loses-a-cordon](cells-merged-cell-loses-a-cordon.md) | a cordon was lost if it was given while its cell was being merged into another |
 | [cells-old-death-returns](cells-old-death-returns.md) | a host that was given back to a cell got its old death back, and its running guest was called lost |
@@ -695,6 +699,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [store-of-five-confirms-on-two-disks](store-store-of-five-confirms-on-two-disks.md) | a store of five confirmed writes that only two disks held |
 | [two-restores-confirm-writes-at-once](store-two-restores-confirm-writes-at-once.md) | two members that were both restored confirmed writes in two stores |
 | [suite-audit-forgets-the-leaders-cut](suite-audit-forgets-the-leaders-cut.md) | the audit blamed a leader for presuming a loss too soon |
+| [suite-dashboards-job-ends-too-soon](suite-dashboards-job-ends-too-soon.md) | a browser's test waited in vain to see a resumed job run |
 | [suite-frozen-host-runs-on](suite-frozen-host-runs-on.md) | a move could finish on a host that the lab had frozen |
 | [suite-lab-starves](suite-lab-starves.md) | in a large fleet on a slow machine, the lab and the controllers got almost no CPU |
 | [suite-libvirtd-stays-down](suite-libvirtd-stays-down.md) | a host of the lab sometimes came back from a power cut without libvirt |
@@ -715,6 +720,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [upgrade-going-back-keeps-a-pool-short](upgrade-going-back-keeps-a-pool-short.md) | after going back to 0.3, a host never got its huge pages back |
 | [upgrade-in-an-arrival-pins-the-vm](upgrade-in-an-arrival-pins-the-vm.md) | a VM that began to arrive during an upgrade could not be moved again |
 | [upgrade-leader-of-0-3](upgrade-leader-of-0-3.md) | a leader of 0.3 could not move an enrolled VM, and a job's failure went unannounced |
+| [upgrade-mixed-fleet-opens-a-host-before-its-reboot](upgrade-mixed-fleet-opens-a-host-before-its-reboot.md) | a leader of 0.4 opened a host of a new roll before its reboot |
 | [upgrade-vm-restarts-on-an-older-agent](upgrade-vm-restarts-on-an-older-agent.md) | a VM that was started again on an agent of 0.4.0 was shown in conflict |
 | [vms-bare-qemus-size-is-misread](vms-bare-qemus-size-is-misread.md) | the size of a bare QEMU with a DIMM, or with no `-m`, is misread |
 | [many-long-xmls-silence-a-host](vms-many-long-xmls-silence-a-host.md) | a healthy host's report grew too long to send |

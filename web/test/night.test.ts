@@ -137,6 +137,8 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
       .getByText(/epoch ([2-9]|\d\d)/)
       .waitFor();
     await fact("Arrived", /^[6-9]\d%/);
+    // Until the next heal, so that the job has guests left when it is resumed.
+    await lab("fault", "slow", "r0", "--mbit", "12");
     await picture("migration");
   });
 
@@ -197,7 +199,11 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
     await says(/Guests are lost/);
     await picture("lost");
     await page.locator(".headline").getByRole("link").first().press("Enter");
-    await page.locator('main a[href^="#/migrations/"]').first().press("Enter");
+    // That host may have had another guest, which was not split.
+    const headers = { Authorization: `Bearer ${readOnlyToken.trim()}` };
+    const lost = await page.request.get(`${origin}/v1/migrations?state=lost`, { headers });
+    const [move] = (await lost.json()).items;
+    await page.locator(`main a[href="#/migrations/${move.id}"]`).first().press("Enter");
     await page.getByText("Pages that never arrived").waitFor();
     await picture("lost-migration");
   });

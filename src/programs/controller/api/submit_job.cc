@@ -65,7 +65,13 @@ class Submission : public std::enable_shared_from_this<Submission> {
   // A leader of 0.3 never hands a guest over whole, so it does as a 0 asks.
   bool refuses_new_keys() const {
     const api::JobRequest& request = whole_.request();
-    return (request.max_hosts_down_per_rack() > 0 &&
+    // An older leader would open a host as its command exits, though a reboot may be to come.
+    const bool patches_with_no_level = request.kind() == api::JobRequest::rolling &&
+                                       request.patch_level().empty() &&
+                                       call_->parts.services.patch_command.exists();
+    return (patches_with_no_level &&
+            refuses_new_key(*call_, "a roll with no patch_level", NewSince::kRelease4)) ||
+           (request.max_hosts_down_per_rack() > 0 &&
             refuses_new_key(*call_, "max_hosts_down_per_rack")) ||
            (request.whole_handover_ms() > 0 && refuses_new_key(*call_, "whole_handover_ms"));
   }

@@ -45,12 +45,9 @@ Result<Stays> stays_elsewhere(store::Client& store, const CellId& cell,
                               const std::set<std::string>& hosts) {
   Stays stays;
   if (hosts.empty()) return stays;
-  // A cell keeps this key when it leaves the hosts file.
-  const auto cells = store.list(store::Keys::under(store::keys::kLeaders));
+  const auto cells = other_cells_ever(store, cell);
   if (!cells) return fail(cells.error());
-  for (const store::Entry& leader : *cells) {
-    const CellId other(leader.key.substr(store::keys::kLeaders.size()));
-    if (other == cell) continue;
+  for (const CellId& other : *cells) {
     const auto entries = store.list(store::Keys::under(store::keys::records(other) + "host/"));
     if (!entries) return fail(entries.error());
     for (const store::Entry& entry : *entries) {
@@ -62,12 +59,11 @@ Result<Stays> stays_elsewhere(store::Client& store, const CellId& cell,
   return stays;
 }
 
-Result<> finish_for_merged_cells(store::Client& store, const HostsFile& listed,
+Result<> finish_for_merged_cells(store::Client& store, const CellId& cell, const HostsFile& listed,
                                  const std::set<CellId>& led) {
-  const auto cells = store.list(store::Keys::under(store::keys::kLeaders));
+  const auto cells = other_cells_ever(store, cell);
   if (!cells) return fail(cells.error());
-  for (const store::Entry& leader : *cells) {
-    const CellId other(leader.key.substr(store::keys::kLeaders.size()));
+  for (const CellId& other : *cells) {
     if (listed.cells.contains(other) || led.contains(other)) continue;
     if (auto finished = store::CellRecords::finish_for(store, other); !finished) return finished;
   }
@@ -165,6 +161,17 @@ Result<> take_guests(store::Client& store, const std::string& host, const Guests
 
 }  // namespace
 
+// A cell keeps its leader's key when it leaves the hosts file.
+Result<std::set<CellId>> other_cells_ever(store::Client& store, const CellId& cell) {
+  const auto leaders = store.list(store::Keys::under(store::keys::kLeaders));
+  if (!leaders) return fail(leaders.error());
+  std::set<CellId> cells;
+  for (const store::Entry& one : *leaders)
+    cells.emplace(one.key.substr(store::keys::kLeaders.size()));
+  cells.erase(cell);
+  return cells;
+}
+
 void drop_moves_of(const std::string& guest, Records& all, Changes& changes) {
   for (auto& [key, record] : all) {
     const records::Migration& move = record.migration();
@@ -211,7 +218,7 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
   for (const auto& [host, home] : listed.homes) {
     if (home == cell) hosts.insert(host);
   }
-  if (auto finished = finish_for_merged_cells(store, listed, led); !finished) {
+  if (auto finished = finish_for_merged_cells(store, cell, listed, led); !finished) {
     return fail(finished.error());
   }
   const auto stays = stays_elsewhere(store, cell, hosts);

@@ -30,6 +30,8 @@ struct Arrivals {
   std::set<std::string> other_guests;  // the ids of all that those cells have on record
 };
 
+Result<std::set<CellId>> other_cells_ever(store::Client& store, const CellId& cell);
+
 // Both edit `all`, and add the same to `changes`.
 Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFile& listed,
                          const std::set<CellId>& led, Records& all, Changes& changes);

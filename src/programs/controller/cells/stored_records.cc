@@ -182,10 +182,10 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
     changes.push_back({kAway + host, listed.homes.at(host).value});
   }
   for (const auto& [host, home] : were_away) {
-    std::set<CellId> others{home};
-    for (const auto& [other, hosts] : listed.cells) others.insert(other);
-    others.erase(cell);
-    for (const CellId& other : others) {
+    // It may have been in any of them since, even one that has been merged away.
+    const auto others = other_cells_ever(store, cell);
+    if (!others) return fail(others.error());
+    for (const CellId& other : *others) {
       const Result<> caught_up = catch_up_with(store, other, host, all, changes);
       if (!caught_up) return fail(caught_up.error());
     }
