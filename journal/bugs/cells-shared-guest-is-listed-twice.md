@@ -1,6 +1,6 @@
 # cells-shared-guest-is-listed-twice: a guest was listed twice for good after one end of its move had changed cells
 
-**Fixed.** Found by an independent check of the operator's tools, by a model.
+**Partly fixed.** Found by an independent check of the operator's tools, by a model.
 
 **How it showed.** A source that kept a lost guest's image was given to another cell. That guest was then `lost` in one cell and `migrating` in the other, and no command could name it, so the host was never safe.
 Either end of a move under way did the same to a running guest, which was also paged as presumed lost.
@@ -14,6 +14,11 @@ For a lost guest, the operator gives the host back and deletes the guest.
 
 **Also considered.** To strip such a move from the report would have the new cell call a guest lost as it leaves. To keep the host in its old cell until it is free would need every controller to route hosts by the store, and not by the file.
 
-**Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix.
+**An independent check of the fix,** by a model, found two ways in which it left a sound host unheard for good: the other cell's record was a backup's, or that cell had been merged away. Neither record counts any more.
+It also found that a lost guest is still listed twice if its dead destination changes cells, since the record goes with that host, and the source's image then makes another. That is open.
+It saw once, too, that if an end dies after a change of cells in mid-move, the other stays unheard until the two are in one cell again.
+To refuse that source would silence a host that nobody has touched. To ignore its image would keep it from ever being freed. A deletion by uid in every cell that lists it has not been tried.
+
+**Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix. The form `destination lost` is expected to fail. `restore_keeps_a_moved_host_unheard` and `merge_keeps_a_lost_guests_source_unheard` guard the rest.
 
 **Cost.** Until then the host's other guests are `unknown`. Each move in a report costs one lookup in the hosts file, and a new leader reads the guests of each cell from which it has a host.

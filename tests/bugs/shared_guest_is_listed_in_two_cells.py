@@ -52,6 +52,7 @@ def check():
     fleet.release()
     until(lambda: is_heard_in(fleet, cell), "the host to be heard", 60)
 
+    within(10, lambda: all_hosts_heard(fleet))  # the other end too, which may bring the guest back
     listed = lambda noun: fleet.call("GET", f"/v1/{noun}")[1].get("items", [])
     guests = lambda: [vm["state"] for vm in listed("vms")]
     hosts = lambda: [host["id"] for host in listed("hosts")]

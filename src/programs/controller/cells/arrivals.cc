@@ -229,7 +229,11 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
     if (guests.contains(other)) return {};
     Result<Guests> found = guests_in(store, other);
     if (!found) return fail(found.error());
-    for (const records::Vm& guest : found->all) arrivals.other_guests.insert(guest.spec().vm());
+    for (const records::Vm& guest : found->all) {
+      if (listed.cells.contains(other) && guest.store() == store.store_id()) {
+        arrivals.other_guests.insert(guest.spec().vm());
+      }
+    }
     guests[other] = std::move(*found);
     return {};
   };

@@ -27,7 +27,7 @@ struct Arrivals {
   std::set<std::string> unreleased;  // not to be heard yet, as they may have a cordon that we lack
   std::vector<std::string> awaited;  // the keys by which those cells have yet to release them
   std::set<CellId> awaited_cells;
-  std::set<std::string> other_guests;  // the ids of all that those cells have on record
+  std::set<std::string> other_guests;  // that those cells list, and not just from a backup
 };
 
 Result<std::set<CellId>> other_cells_ever(store::Client& store, const CellId& cell);

@@ -94,7 +94,7 @@ constexpr Words kWords[] = {
     {Concern::version_refused, kWarning, 0, "hosts", "Hosts run a version that is refused",
      "Upgrade the older side."},
     {Concern::hosts_between_cells, kWarning, 30, "hosts", "Hosts share a guest across cells",
-     "Wait for its move. If that has ended, put both hosts in their old cell, and delete it."},
+     "Wait for its move. If that has ended, put both hosts in one cell again, and delete it."},
     {Concern::certificate_refused, kWarning, 0, "hosts", "Certificates are refused",
      "The network is fine. Give each host a new certificate with 'ferry keys sign'."},
     {Concern::certificate_expiring, kWarning, 0, "hosts", "Certificates expire soon",
