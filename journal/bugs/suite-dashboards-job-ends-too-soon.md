@@ -7,6 +7,6 @@
 **Cause.** Its screenshot shows that the job was paused only after its last moves had begun, since the test before had taken 15 s. They ended during the pause, so the job completed as it was resumed.
 
 **Fix.** The sources' uplink is slow from the end of the test that follows one move, until the controllers are thawed. No assertion has changed.
-In one of ten runs after that, the source that loses power in the next test had two guests, and that test followed the link of the one that was not split. It now follows the lost move's.
+In one of ten runs after that, the source that loses power in the next test had two guests, and that test followed the link of the one that was not split. A first mend still began with the headline's first link, and failed in the same way once in ten runs. The test now demands that this link is a lost guest's, and follows that of the split one.
 
 **Test.** That one.

@@ -198,12 +198,17 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
     await lab("fault", "power_off", "source");
     await says(/Guests are lost/);
     await picture("lost");
-    await page.locator(".headline").getByRole("link").first().press("Enter");
-    // That host may have had another guest, which was not split.
+    // That host may have had a second guest, which was not split, and may be named first.
     const headers = { Authorization: `Bearer ${readOnlyToken.trim()}` };
-    const lost = await page.request.get(`${origin}/v1/migrations?state=lost`, { headers });
-    const [move] = (await lost.json()).items;
-    await page.locator(`main a[href="#/migrations/${move.id}"]`).first().press("Enter");
+    const lost = async (noun: string) =>
+      (await (await page.request.get(`${origin}/v1/${noun}?state=lost`, { headers })).json()).items;
+    await expect.poll(() => lost("migrations"), { timeout: PATIENCE_MS }).toHaveLength(1);
+    const [{ vm }] = await lost("migrations");
+    const links = page.locator(".headline").getByRole("link");
+    const first = await links.first().textContent();
+    expect(await lost("vms")).toContainEqual(expect.objectContaining({ id: first }));
+    await links.getByText(vm, { exact: true }).first().press("Enter");
+    await page.locator('main a[href^="#/migrations/"]').first().press("Enter");
     await page.getByText("Pages that never arrived").waitFor();
     await picture("lost-migration");
   });
