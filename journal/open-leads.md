@@ -88,3 +88,35 @@ Asking whether the dead host had changed cells mended only five runs of ten, pro
 ## A booked evacuation closes its hosts at once
 *2027-01-09* An independent check of clients' records, by a model, held that against P62, since such a job also completes at once if its hosts are empty.
 We left it. The job starts no move, and closing is what keeps the hosts from gaining guests that its rehearsal and notices did not count. Every release has done so. openapi.yaml now says it.
+
+## From the checks of cells, tools and real VMs under load
+*2027-01-09* Independent checks, by models, left these. They come from reading, unless they say otherwise.
+
+**Real VMs and moves**
+- A destination whose QEMU or swtpm dies just before the load refuses with "the domain has changed", since `drives::top_nodes` is empty when QEMU does not answer. Seen often.
+- A creation may leave the same phantom domain as a waiting copy, and a give-back may meet an arrival's disk error.
+- A QED disk is not refused, and each waiting copy's QEMU aborts. The VM is unharmed.
+- Sparse guests of 64 GiB with scattered data copied at a tenth of their link, at a load average of 150 to 300.
+- Once in 191 moves, a destination kept a TPM's state after its agent and its libvirtd had both been killed.
+- UEFI, real huge pages, hung storage and power cuts were not tried under random faults.
+
+**Clients**
+- A restore to a backup from before a webhook was added may post it the whole history.
+- A restore brought back a lifted cordon, with its old reason and no word of the restore. Seen once.
+- `ferry job watch`, `events -f` and `host safe-to-reboot --wait` may exit with 3 if they start in an outage of over 15 s.
+- A creation that got 503 inside `ferry enrol` may have been carried out, and is reported as failed.
+- `job_late` and a job's time left stand still while any cell has no leader. The dashboard's "Lately" never says that it is old.
+- After a lost store, a running VM's last event was `migrating`. Seen once.
+
+**Cells and tools**
+- A host that returns to a cell keeps that cell's old `untried_level` and store id. One that changes cells while a roll empties it may stay cordoned with no reason.
+- After a restore, a guest that was lost in its new cell was also listed as `presumed_lost` in its old one. Seen once.
+- A change of a job that misses a part led by 0.4 may make every later change get 503.
+- A retired controller may be listed as dead for another day after each restart of another.
+- `patch-host` says that no reboot is pending after new microcode, or a kernel with the same release.
+- The package's version is still 0.4.0.
+- controller.md says that `--listen` may be `0.0.0.0`, and the controller refused that.
+- The package's scripts, deployment under systemd and `clear-alarm` were not run.
+
+**Rolls**
+- A silent canary may hold kinds that are already proven, and `host retry` may pass another cell's canary.

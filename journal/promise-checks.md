@@ -745,3 +745,15 @@ Of six later runs, the first three had `05789b64`, and the others `f6d2d2b6`.
 | 263641 | `hybrid defaults,lost_store,kept_cordon,dead_agent` | 4,312 | 51 | 55 | held |
 | 263642 | `postcopy late_request,dead_source` | 5,698 | 73 | 59 | held |
 | 263643 | `postcopy defaults,mixed,lost_store` | 5,560 | 114 | 57 | held |
+
+## Enrolments in the record
+*2027-01-09* With `--with enrolled`, plain libvirt boots two Linux domains, which are enrolled while the faults go on. Four new rules judge that, and each caught its lie on these records.
+Two first runs ended in a mistake of the recorder's. These two had the programs of `28729a6`.
+
+| seed | mode and scenes | requests | handovers | of real VMs | faults | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9014 | `hybrid defaults,enrolled` | 8,522 | 115 | 12 | 109 | held |
+| 9015 | `postcopy enrolled` | 8,738 | 154 | 12 | 80 | held |
+
+At the same commit an independent check, by a model, gave each of the 281 promises a verdict. It had nine loaded runs, with 55,986 requests and 573 faults, five runs with hosts that changed cells, and its own scripts.
+It found 71 held and 32 broken, and could not decide 178 from a record. The broken ones came from 14 new finds and three known bugs, which [the index](bugs/README.md) lists.
