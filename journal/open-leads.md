@@ -115,7 +115,6 @@ We left it. The job starts no move, and closing is what keeps the hosts from gai
 - A retired controller may be listed as dead for another day after each restart of another.
 - `patch-host` says that no reboot is pending after new microcode, or a kernel with the same release.
 - The package's version is still 0.4.0.
-- controller.md says that `--listen` may be `0.0.0.0`, and the controller refused that.
 - The package's scripts, deployment under systemd and `clear-alarm` were not run.
 
 **Rolls**
