@@ -6,8 +6,8 @@
 
 **Cause.** The guest was planned for the move. So the roll neither settled for the empty soak, nor found that all its guests were stuck.
 
-**Fix.** While a roll's canary has given way and no other has taken its place, the roll plans such a guest itself.
+**Fix.** While a roll's canary has given way and no other has taken its place, the roll itself plans a guest that fits only on that canary.
 
-**Cost.** In that time a move of such a guest waits, even if another host has room.
+**Cost.** None. The first fix gave the roll every `never_canary` guest, so a move by hand to a free host never started. An independent check of the fix, by a model, found that.
 
-**Test.** `roll_and_move_await_a_canary_that_gave_way`, and `OtherJobs.ARollAndAMoveThatAvoidsItsCanaryDoNotAwaitEachOther`.
+**Test.** `roll_and_move_await_a_canary_that_gave_way`, `move_awaits_a_roll_without_canary`, and `OtherJobs` in room_test.cc.

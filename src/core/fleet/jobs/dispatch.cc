@@ -540,8 +540,15 @@ class Survey {
     reasons_to_leave.push_back(std::move(doubt->reason));
   }
 
+  bool fits_only_on_a_canary(Index job, const Vm& vm) {
+    Layout::Guest guest = lay_out(vm, vm.host().index_in_plan, job);
+    const Packing packing(layout);
+    const auto fits = [&] { return packing.find(guest, Packing::Reach::kNarrowing) != kNone; };
+    return !fits() && std::exchange(guest.avoids_canaries, false) && fits();
+  }
+
   // Whether the job of the guest's host is to move it, rather than the job for that one guest.
-  bool gives_way(Index job, const Vm& vm) const {
+  bool gives_way(Index job, const Vm& vm) {
     const Layout::Host& host = layout.hosts[vm.host().index_in_plan];
     if (host.stage == HostStage::kSettled) return false;
     // While both stand still, a running notice is replaced only for a window that opens sooner.
@@ -558,7 +565,7 @@ class Survey {
     const Job& owner = *jobs[host.job];
     const bool is_given_up = owner.watch.awaited_guests.contains(vm.spec->vm());
     return (layout.jobs[host.job].urgent && !layout.jobs[job].urgent && !is_given_up) ||
-           (vm.treatment->policy.never_canary() && lacks_a_canary(owner)) ||
+           (!chosen && lacks_a_canary(owner) && fits_only_on_a_canary(job, vm)) ||
            (chosen && (!chosen->status->reachable || is_suspect(model_, *chosen) ||
                        (vm.treatment->policy.never_canary() && has_untried_patch(*chosen))));
   }

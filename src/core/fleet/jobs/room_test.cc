@@ -134,6 +134,27 @@ TEST(OtherJobs, ARollAndAMoveThatAvoidsItsCanaryDoNotAwaitEachOther) {
       [&] { return rig.job().ended_at() > 0 && rig.job("move").ended_at() > 0; }, 120s));
 }
 
+TEST(OtherJobs, SuchAMoveDoesNotAwaitTheRollIfAnotherHostHasRoom) {
+  for (const std::string more : {"destination: 'r0h2'", ""}) {
+    Rig rig(1, 3, 2048);
+    rig.create("gold", "r0h1", 512);
+    rig.create("web", "r0h1", 512);
+    rig.command("cordon_host { host: 'r0h0' }");
+    rig.submit(
+        "kind: rolling hosts: 'r0h0' hosts: 'r0h1' patch_level: 'new' canary_hosts: 1 soak_s: 1 "
+        "destination_selector: 'name!=r0h2'");
+    api::Rules rules;
+    ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(
+        "policies { name: 'gold' selector: 'name=gold' never_canary: true if_unmovable: wait } "
+        "policies { name: 'all' if_unmovable: wait }",
+        &rules));
+    rig.cell->set_rules(rules);
+    rig.run(30s);
+    rig.submit("kind: migrate vm: 'gold' " + more, "move");
+    EXPECT_EQ(rig.finish("move").state(), api::Job::completed) << more;
+  }
+}
+
 TEST(OtherJobs, ABookedMoveDoesNotStartARollsNoticeAgain) {
   Rig rig(1, 2, 2048);
   rig.create("vm", "r0h1", 512);
