@@ -38,6 +38,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 ## Fixed (673)
 ## Fixed (669)
 ## Fixed (675)
+## Fixed (678)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -582,6 +583,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-halt-for-what-the-patch-did-not-do](rolls-halt-for-what-the-patch-did-not-do.md) | a planned reboot, or the last patch's harm, halted a sound roll |
 | [rolls-harm-holds-only-some-rolls](rolls-harm-holds-only-some-rolls.md) | a roll flashed on although its patch had done harm elsewhere |
 | [rolls-hidden-speed-passes-slow-firmware](rolls-hidden-speed-passes-slow-firmware.md) | slow firmware passed if nobody had timed its host |
+| [host-called-dead-keeps-its-turn](rolls-host-called-dead-keeps-its-turn.md) | a roll patched a second canary when a host came back from the dead |
 | [rolls-hung-guest-stops-a-narrow-roll](rolls-hung-guest-stops-a-narrow-roll.md) | one hung guest kept a roll of width one from all other hosts |
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
 | [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |

@@ -283,6 +283,10 @@ void note_if_patched(Model& model, const Job& job, const Host& host) {
 }
 
 void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& down) {
+  // Its place goes to another host, so it must ask for one again if it comes back.
+  if (host.phase() == Phase::LATCHING && is_written_off(model, job, host)) {
+    return transition(model, host, Turn::kRefill);
+  }
   if (!host.status->reachable || host.status->recorded.quarantined) return;
   if (host.phase() <= Phase::LATCHING) return advance_unpatched(model, job, host, down);
   const bool is_outdated = host.phase() == Phase::PATCHING && host.report->guests_size() > 0;

@@ -262,6 +262,28 @@ TEST(Patience, AClosedHostThatKeepsRebootingHoldsUpNoVerdict) {
   EXPECT_EQ(rig.job().state(), api::Job::failed);
 }
 
+TEST(Places, AHostThatIsCalledDeadAsItsTurnComesAwaitsAnother) {
+  Rig rig(1, 3, 2048);
+  rig.create("vm", "r0h2", 512);
+  rig.submit(
+      "kind: rolling hosts: 'r0h0' hosts: 'r0h1' patch_level: 'new' canary_hosts: 1 soak_s: 200");
+  const auto has_its_turn = [](const auto& entry) {
+    return entry.second.host().name() == "r0h0" &&
+           entry.second.host().phase() == records::Host::LATCHING;
+  };
+  ASSERT_TRUE(rig.run_until([&] { return std::ranges::any_of(rig.store, has_its_turn); }));
+  rig.hosts["r0h0"].cut = true;
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h0' }");
+  ASSERT_TRUE(rig.run_until([&] { return rig.hosts["r0h1"].self.patch_level() == "new"; }));
+  rig.hosts["r0h0"].cut = false;
+  rig.run(5s);
+  rig.command("uncordon_host: 'r0h0'");
+  rig.run(30s);
+  EXPECT_NE(rig.hosts["r0h0"].self.patch_level(), "new");
+  EXPECT_TRUE(rig.run_until([&] { return rig.hosts["r0h0"].self.patch_level() == "new"; }));
+}
+
 TEST(CrowdedHosts, OneGuestsPolicyAnswersForAll) {
   for (const std::string wanted : {"skip_host", "wait", "command"}) {
     Rig rig(1, 2, 2048, {.unmovable_command = true});
