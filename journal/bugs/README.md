@@ -3,10 +3,11 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (16)
+## Open (17)
 | | |
 | --- | --- |
 | [repeat-misses-its-host](api-repeat-misses-its-host.md) | the repeat of an uncordon lifts a later cordon, if its host has changed its cell |
+| [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key starts a second job after its cell was merged |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
 | [deploy-metrics-need-no-token](deploy-metrics-need-no-token.md) | the ports for metrics answer anybody |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
@@ -34,6 +35,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (690)
+## Fixed (687)
+## Fixed (677)
+## Fixed (673)
+## Fixed (669)
+## Fixed (675)
+## Fixed (676)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -205,6 +212,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
 | [config-check-overlooks-a-drop-in](config-check-overlooks-a-drop-in.md) | `ferry-check-config` refused a file that leaves a required key to a unit's drop-in |
 | [config-check-passes-a-bad-file](config-check-passes-a-bad-file.md) | `ferry-check-config` passed files that stop a program |
+| [config-check-refuses-a-sound-drop-in](config-check-refuses-a-sound-drop-in.md) | `ferry-check-config` refused a sound file for a drop-in that it could not expand |
 | [config-toml-is-read-as-ini](config-toml-is-read-as-ini.md) | a `#` inside quotes cut a command short, and the rest was run |
 | [controller-after-move-command-is-overtaken](controller-after-move-command-is-overtaken.md) | a guest's later moves overtook its after-move command |
 | [controller-hung-disk-freezes-the-api](controller-hung-disk-freezes-the-api.md) | a hung disk froze the API during an outage of the store |
@@ -273,6 +281,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [whole-guest-is-given-back-to-a-dead-source](handover-whole-guest-is-given-back-to-a-dead-source.md) | a guest that had every page was refused, and so lost |
 | [health-reads-sentences](health-reads-sentences.md) | a roll judged a host by the first words of a failed move's reason |
 | [hosts-bare-qemu-is-safe](hosts-bare-qemu-is-safe.md) | a host was called safe, and patched, under a QEMU that libvirt had not started |
+| [hosts-clone-gets-in-by-an-old-record](hosts-clone-gets-in-by-an-old-record.md) | a clone was taken for a reboot after its host had changed cells |
 | [hosts-level-file](hosts-level-file.md) | a host went on reporting a patch level that its file no longer had |
 | [hosts-mended-host-is-taken-for-a-clone](hosts-mended-host-is-taken-for-a-clone.md) | an old record kept a host with a new motherboard out for ever |
 | [hosts-patch-host-reads-two-ids](hosts-patch-host-reads-two-ids.md) | the example `patch-host` skipped a reboot, and failed a healthy host |
@@ -387,6 +396,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-restart-lets-a-withdrawn-token-back](keys-restart-lets-a-withdrawn-token-back.md) | a withdrawn token works again for good once the controller that lacks it has restarted |
 | [keys-revoked-host-is-still-heard](keys-revoked-host-is-still-heard.md) | a host's reports were believed for up to a second after its key was revoked |
 | [keys-rotation-voids-a-terms-proof](keys-rotation-voids-a-terms-proof.md) | after a rotation and a restore, a cell's only host that had not rebooted was locked out |
+| [keys-slips-in-the-rule-of-withdrawals](keys-slips-in-the-rule-of-withdrawals.md) | the rule that keeps a withdrawal in force refused sound tokens, and let one back |
 | [keys-withdrawal-reaches-one-controller](keys-withdrawal-reaches-one-controller.md) | a revoked key or a removed token still worked at a controller with an older file |
 | [libvirt-abort-spoils-a-bitmap](libvirt-abort-spoils-a-bitmap.md) | an abort after the Load spoilt a qcow2 disk's backup bitmaps |
 | [libvirt-aborted-move-leaves-a-tpm](libvirt-aborted-move-leaves-a-tpm.md) | a destination kept its waiting copy's TPM if the source gave the move up |

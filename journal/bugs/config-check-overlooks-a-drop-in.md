@@ -2,7 +2,7 @@
 
 **Fixed.** Found by an independent reading of the code, by a model.
 
-**How it showed.** With `--listen` in a drop-in, the check refused `agent.toml`, and so the package could not be upgraded. It also passed a drop-in with a flag that stops its service.
+**How it showed.** With `--listen` in a drop-in, the check refused `agent.toml`, and so the package could not be upgraded.
 
 **Cause.** It gave each parser only `--config`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `may_be_a_clone` trusted the board and addresses in a record of any age.
 
-**Fix.** A backup's record yields to a boot that a store has recorded, as the host's own past shows. A clone's boot is new, so it is still refused, once it has been asked for its past. A cell forgets a host's machine when another cell has recorded another boot of it.
+**Fix.** A backup's record yields to a boot that a store has recorded, as the host's own past shows. A clone's boot is new, so it is still refused, once it has been asked for its past. A cell [takes a host's machine](hosts-clone-gets-in-by-an-old-record.md) from its latest stay.
 
 **Tests.** `mended_host_is_taken_for_a_clone` in two forms, which both failed before, and `Clones.ABackupsRecordYieldsOnlyToABootThatAStoreHasRecorded`.
 

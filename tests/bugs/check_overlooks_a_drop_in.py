@@ -1,6 +1,6 @@
 """ferry-check-config judges each file without the flags that its unit's drop-in adds.
 
-So it refuses files with which the services run, and the package can't be upgraded. It also passes a drop-in that stops its service. Breaks Q41.
+So it refuses files with which the services run, and the package can't be upgraded. Breaks Q41.
 """
 
 import subprocess

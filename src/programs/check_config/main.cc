@@ -1,6 +1,8 @@
 // ferry-check-config reads a machine's files as its services would, and starts nothing. The package
 // runs it before an upgrade, so that no service is stopped that could not start again.
 #include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <array>
@@ -81,11 +83,21 @@ bool check_controller(const std::filesystem::path&, const Words& flags) {
   return std::ranges::all_of(verdicts, std::identity());
 }
 
+// In a process of its own, since the parsers print their errors, and one of them exits.
+bool passes_quietly(const auto& check) {
+  const pid_t child = ::fork();
+  if (child == 0) std::_Exit(std::freopen("/dev/null", "w", stderr) && check() ? 0 : kMistake);
+  int status = 0;
+  return child > 0 && ::waitpid(child, &status, 0) == child && status == 0;
+}
+
 int check_folder(const std::filesystem::path& folder) {
   int exit_code = 0;
   const auto check_service = [&](const std::string& service, const auto& check) {
     const std::filesystem::path file = folder / (service + ".toml");
     if (std::error_code error; !std::filesystem::exists(file, error) && !error) return;
+    // Only systemd knows all that a drop-in means, so none counts against a file that is sound.
+    if (passes_quietly([&] { return check(file, {"--config=" + file.string()}); })) return;
     const Result<Words> flags = flags_of_service("ferry-" + service, file);
     if (!is_sound(flags) || !check(file, *flags)) exit_code = kMistake;
   };

@@ -48,7 +48,8 @@ Words split(const std::string& text) {
 
 // The KEY=VALUE lines of a unit, or of a file of variables.
 std::vector<std::pair<std::string, std::string>> settings_in(const std::string& text) {
-  static const std::regex setting(R"(\s*(\w+)\s*=\s*(.*?)\s*)"), comment(R"(^\s*[#;])");
+  static const std::regex key(R"(^\s*(\w+)\s*=\s*)"), comment(R"(^\s*[#;])");
+  constexpr auto kAtStart = std::regex_constants::match_continuous;
   std::vector<std::pair<std::string, std::string>> settings;
   std::istringstream lines(text);
   for (std::string line, whole; std::getline(lines, line);) {
@@ -58,8 +59,9 @@ std::vector<std::pair<std::string, std::string>> settings_in(const std::string& 
       whole.back() = ' ';
       continue;
     }
-    if (std::smatch found; std::regex_match(whole, found, setting)) {
-      settings.emplace_back(found[1], found[2]);
+    whole.erase(whole.find_last_not_of(" \t\r") + 1);
+    if (std::smatch found; std::regex_search(whole, found, key, kAtStart)) {
+      settings.emplace_back(found[1], found.suffix());
     }
     whole.clear();
   }

@@ -84,11 +84,12 @@ bool has_taken(const records::Host& host, const Stay& stay) {
   return taken_at(host, stay.cell) == stay.written_at;
 }
 
-// The host may have been mended in another cell, and must not then be taken for a clone.
-void forget_machine(records::Host& host) {
-  host.clear_address();
-  host.clear_mac_address();
-  host.clear_board();
+// A clone is told by these, and the host may have been mended in the other cell.
+void take_over_machine(const records::Host& from, records::Host& to) {
+  if (from.incarnation() == 0 || from.incarnation() == to.incarnation()) return;
+  to.set_address(from.address());
+  to.set_mac_address(from.mac_address());
+  to.set_board(from.board());
 }
 
 // Adds what an operator has said of the guest in another cell.
@@ -252,10 +253,7 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
       const auto came_after = [&](const Stay& later) { return has_taken(later.record, stay); };
       const bool is_superseded = std::ranges::any_of(its_stays, came_after);
       if (!is_superseded) fleet::take_over_holds(stay.record, ours);
-      if (const uint64_t boot = stay.record.incarnation();
-          boot != 0 && boot != ours.incarnation()) {
-        forget_machine(ours);
-      }
+      if (!is_superseded) take_over_machine(stay.record, ours);
       // The record must not have changed between our reading it and its release.
       const auto released = store.commit(
           store::Transaction()

@@ -43,14 +43,17 @@ int64_t Withdrawals::note_install(std::optional<Stamp>& last, Stamp stamp,
   int64_t latest = std::max({unix_time() / 1ns, stamp.written_at, (own_.*installed_at)()});
   for (const auto& [name, other] : others_)
     latest = std::max(latest, (other.lists.*installed_at)());
-  return latest;
+  return latest + 1;
 }
 
 void Withdrawals::note_withdrawn_since(const Access& former) {
   std::set<uint64_t> seen;
   for (const std::string& mark : own_.tokens()) seen.insert(start_of(mark));
   std::vector<uint64_t> gone(former.withdrawn_tokens().begin(), former.withdrawn_tokens().end());
-  std::ranges::transform(former.tokens(), std::back_inserter(gone), start_of);
+  // An older file, as from an old disk, lacks the later tokens without withdrawing them.
+  if (own_.tokens_written_at() >= former.tokens_written_at()) {
+    std::ranges::transform(former.tokens(), std::back_inserter(gone), start_of);
+  }
   gone.insert(gone.end(), own_.withdrawn_tokens().begin(), own_.withdrawn_tokens().end());
   std::erase_if(gone, [&](uint64_t mark) { return !seen.insert(mark).second; });
   own_.mutable_withdrawn_tokens()->Assign(gone.end() - std::min(gone.size(), kWithdrawalsKept),
@@ -145,15 +148,17 @@ void Withdrawals::apply() {
   for (const auto& [name, other] : others_) {
     const auto sizes = std::pair(tokens.size(), revoked.size());
     const Access& lists = other.lists;
-    // A key that is refused for a moment aborts moves, so that must not rest on a guess.
     if (other.lives || is_later_than_a_living_ones(other, &Access::keys_installed_at)) {
       revoked.insert(lists.revoked_keys().begin(), lists.revoked_keys().end());
     }
-    if (other.may_live || is_later_than_a_living_ones(other, &Access::tokens_installed_at)) {
-      const bool is_newer = lists.tokens_written_at() > own_.tokens_written_at();
-      std::erase_if(tokens, [&](const auto& token) {
-        return withdraws(lists, is_newer, mark_of(token.first, token.second.role));
-      });
+    const bool is_newer = lists.tokens_written_at() > own_.tokens_written_at();
+    const auto is_withdrawn = [&](const auto& token) {
+      return withdraws(lists, is_newer, mark_of(token.first, token.second.role));
+    };
+    if (other.lives || is_later_than_a_living_ones(other, &Access::tokens_installed_at)) {
+      std::erase_if(tokens, is_withdrawn);
+    } else if (other.may_live) {
+      for (auto& token : tokens) token.second.is_in_doubt |= is_withdrawn(token);
     }
     if (other.may_live || sizes == std::pair(tokens.size(), revoked.size())) continue;
     concern = name +

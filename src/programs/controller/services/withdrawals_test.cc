@@ -56,6 +56,14 @@ TEST(Withdrawals, ATokenThatWasRemovedBetweenTwoRunsIsWithdrawn) {
   EXPECT_FALSE(c0.takes_bob_beside(c1));
 }
 
+TEST(Withdrawals, AnOlderFileWithdrawsNothing) {
+  Controller c0("c0", kWithBob), c1("c1", kWithoutBob);
+  Access earlier_run = c0.withdrawals.news();
+  earlier_run.set_tokens_written_at(earlier_run.tokens_written_at() + 1);
+  c1.withdrawals.recall(earlier_run);
+  EXPECT_TRUE(c0.takes_bob_beside(c1));
+}
+
 TEST(Withdrawals, ADeadControllersListCountsUntilOursIsInstalledAgain) {
   Controller c0("c0", kWithBob), c1("c1", kWithBob);
   c1.install(kWithoutBob);
