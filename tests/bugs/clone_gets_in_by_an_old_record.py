@@ -10,7 +10,6 @@ import time
 
 from admitted_rig import CONTROL, back_up, restore, runs_on, state_of
 from fleet import Fleet, credentials, main, until, within
-from promise_scenes import must_ferry
 
 
 def give_to(fleet, cell, *hosts, unplugged=()):

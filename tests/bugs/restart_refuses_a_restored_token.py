@@ -9,7 +9,7 @@ import ssl
 import sys
 import time
 
-from fleet import main, until, within
+from fleet import main, until
 from withdrawal_scenes import FleetWithOwnLists
 
 from tests.lab.fleet import credentials
