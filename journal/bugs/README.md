@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (17)
+## Open (19)
 | | |
 | --- | --- |
 | [repeat-misses-its-host](api-repeat-misses-its-host.md) | the repeat of an uncordon lifts a later cordon, if its host has changed its cell |
@@ -12,6 +12,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [deploy-metrics-need-no-token](deploy-metrics-need-no-token.md) | the ports for metrics answer anybody |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
 | [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
+| [keys-dead-controllers-list-outlasts-a-rollback](keys-dead-controllers-list-outlasts-a-rollback.md) | a wrong list stayed in force after the old files were moved back |
+| [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
 | [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
 | [keys-stolen-key-keeps-its-move](keys-stolen-key-keeps-its-move.md) | a revoked key resumes a move after its host has a new one |
 | [libvirt-crash-leaves-a-phantom-domain](libvirt-crash-leaves-a-phantom-domain.md) | a crash of libvirtd as it starts a new VM leaves a paused domain for ever |
@@ -384,11 +386,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-added-controller-gets-a-signing-key](keys-added-controller-gets-a-signing-key.md) | a controller that was added during a rotation could renew a thief |
 | [keys-bad-certificate-blocks-a-revocation](keys-bad-certificate-blocks-a-revocation.md) | a fault in a controller's `tls-dir` kept a revocation from being read |
 | [keys-chmod-undoes-a-withdrawal](keys-chmod-undoes-a-withdrawal.md) | a `chmod` of an old list undoes a withdrawal that only a dead controller had |
-| [keys-dead-controllers-list-outlasts-a-rollback](keys-dead-controllers-list-outlasts-a-rollback.md) | a wrong list stayed in force after the old files were moved back |
 | [keys-empty-list](keys-empty-list.md) | an empty `revoked.txt` let every revoked key in |
 | [keys-expired-host-stays-connected](keys-expired-host-stays-connected.md) | a host stayed in service after its certificate had expired |
 | [keys-folder-of-0-2](keys-folder-of-0-2.md) | in a fleet that 0.2 set up, a rotation said that every member of the store lags |
-| [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
 | [keys-killed-rotation](keys-killed-rotation.md) | a rotation that was killed went on only with `--force` |
 | [keys-new-key-is-not-renewed](keys-new-key-is-not-renewed.md) | a host that got a new key by a reload was left out of the next rotation |
 | [keys-not-durable](keys-not-durable.md) | `ferry init` and `ferry keys` succeeded before their keys were on the disk |
@@ -396,7 +396,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [keys-restart-lets-a-withdrawn-token-back](keys-restart-lets-a-withdrawn-token-back.md) | a withdrawn token works again for good once the controller that lacks it has restarted |
 | [keys-revoked-host-is-still-heard](keys-revoked-host-is-still-heard.md) | a host's reports were believed for up to a second after its key was revoked |
 | [keys-rotation-voids-a-terms-proof](keys-rotation-voids-a-terms-proof.md) | after a rotation and a restore, a cell's only host that had not rebooted was locked out |
-| [keys-slips-in-the-rule-of-withdrawals](keys-slips-in-the-rule-of-withdrawals.md) | the rule that keeps a withdrawal in force refused sound tokens, and let one back |
+| [keys-slips-in-the-rule-of-withdrawals](keys-slips-in-the-rule-of-withdrawals.md) | a second rule to keep a withdrawal in force refused sound tokens and keys |
 | [keys-withdrawal-reaches-one-controller](keys-withdrawal-reaches-one-controller.md) | a revoked key or a removed token still worked at a controller with an older file |
 | [libvirt-abort-spoils-a-bitmap](libvirt-abort-spoils-a-bitmap.md) | an abort after the Load spoilt a qcow2 disk's backup bitmaps |
 | [libvirt-aborted-move-leaves-a-tpm](libvirt-aborted-move-leaves-a-tpm.md) | a destination kept its waiting copy's TPM if the source gave the move up |

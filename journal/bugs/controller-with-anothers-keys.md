@@ -10,4 +10,4 @@
 
 **Test.** `controller_with_anothers_keys`, also with `paused`. Both failed before. `moved` guards a controller that has changed its address.
 
-**Cost.** After a crash, a controller that has a new address starts 1.5 s later.
+**Cost.** A start takes one more read of the store. After a crash, a controller that has a new address starts 1.5 s later.

@@ -1,17 +1,19 @@
 # keys-fresh-copy-undoes-a-withdrawal: an old list that was copied to one controller let a revoked key in again
 
-**Fixed.** Found by an independent check of [an earlier fix](keys-withdrawal-reaches-one-controller.md), by a model.
+**Open.** The fix below was undone, and its tests are expected failures. It refused a new token that only one controller had, which 0.4 accepts and two older tests demand.
+
+ Found by an independent check of [an earlier fix](keys-withdrawal-reaches-one-controller.md), by a model.
 
 **How it showed.** Every controller refused a key. The list from before was copied to the leader, which heard that host again and told the agents to. A removed token likewise worked again there. A withdrawal also ended when the only controller that had it was stopped in good order.
 
 **Cause.** The file with the latest date prevailed, and a copy has a new date. A controller's last heartbeat had no lists.
 
-**Fix.** A key is refused while any living controller's list has it. Each controller also tells the others which tokens have left its own list, and all refuse those. A new token has left no list, so it works wherever it is installed. A controller that starts reads its last heartbeat, so that record outlasts a restart. The heartbeat of a controller that stops keeps the lists.
+**Fix.** A key is refused while any living controller's list has it. A token comes into use only once every living controller has it, and the refusal names one that lacks it. The last heartbeat keeps the lists.
 
-**Tried in vain.** An earlier fix took a token into use only once every controller had it. It was undone, since 0.4 accepts a new token on one controller.
+We did not refuse every token that any living controller lacks. A controller that was down when a token was added would then shut it out everywhere, just by returning.
 
-**Tests.** `fresh_copy_undoes_a_withdrawal` in three forms, which all failed before, and withdrawals_test.cc. `returning_controller_shuts_out_a_new_token` guards new tokens.
+**Tests.** `fresh_copy_undoes_a_withdrawal` in three forms, which all failed before. `returning_controller_shuts_out_a_new_token` guards the choice above. The first draft let a token in for good if the copy came within a heartbeat of the removal; withdrawals_test.cc has that order.
 
-**Cost.** An `--undo`, or a token that is put back, must reach every running controller. One that returns with a list from before an `--undo` has that key refused again, and `files_differ` is raised. A heartbeat has up to 1,024 withdrawals of 8 bytes, one for each role of a token. A start takes one more read of the store.
+**Cost.** An `--undo` or a new token must reach every running controller. A controller that starts with an old list of keys obeys only that until the others have answered, which takes two heartbeats. Meanwhile it gives 503 for a token that another's list lacks.
 
-**What that read showed.** `returning_controller_takes_a_removed_token` failed, since the API checked tokens before the first heartbeat, and the read had widened that gap. Requests now wait for the first heartbeat, until 2 s after the start. If there has been none by then, changes get 503.
+**A second fix** [was undone too](keys-slips-in-the-rule-of-withdrawals.md). One part of it stays: the last heartbeat of a controller that stops has its lists, so the form `stopped` passes.

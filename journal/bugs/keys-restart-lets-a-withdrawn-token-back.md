@@ -6,6 +6,6 @@
 
 **Cause.** `withhold_tokens` ignores a dead controller's older list. The token then counts as in use, which protects it when that controller returns.
 
-**Fix.** The earlier fix was undone. In [the present one](keys-fresh-copy-undoes-a-withdrawal.md), a controller takes its withdrawals from its last heartbeat. While it is down the token does work, since every running controller was given a list with it after the withdrawal.
+**Fix.** The earlier fix was undone.
 
-**Test.** `restart_lets_a_withdrawn_token_back`.
+**Test.** None is left. Without that fix the token works again even with no restart, which is [an open bug](keys-fresh-copy-undoes-a-withdrawal.md).

@@ -1,7 +1,6 @@
 """One list once had a date in the future. Every list has been rightly installed since. A withdrawal on one controller now ends with that controller.
 
 Breaks P75 (with `key`, P78). With `control` no file had such a date.
-Cause: Withdrawals::note_install dates each install max(now, its own last date, the others' dates). So all stay at that future date, also through restarts, and none is ever later.
 """
 
 import os

@@ -2,7 +2,6 @@
 
 Every controller now refuses the new token, and the old one too, so its holder is locked out of the fleet. Breaks P14 and P13.
 With `control` it comes back with its own disk.
-Cause: Withdrawals::recall takes whatever its last heartbeat had and its file lacks for a withdrawal, even if that file is older than the heartbeat's.
 """
 
 import shutil

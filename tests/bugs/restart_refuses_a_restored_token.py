@@ -1,7 +1,6 @@
 """A token is removed by mistake, a controller dies, and the token is put back on the living ones. Each restart of those then gives it 401 for 1.6 s.
 
 Breaks P13 (a restart may cost time, never a right answer). With `control` the token was never removed.
-Cause: Withdrawals::apply obeys the withdrawn_tokens of whoever `may_live`, and a controller that has just started thinks that the dead one may.
 """
 
 import http.client

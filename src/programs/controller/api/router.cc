@@ -159,9 +159,6 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
     const auto timer = std::make_shared<net::Timer>(parts_.loop);
     return timer->after(20ms, [this, timer, request, reply] { handle(request, reply); });
   }
-  if (user && user->is_in_doubt) {
-    return reply->send(error_response(503, "this controller has yet to hear the others"));
-  }
   if (is_token_in_doubt && request.method != "GET") {
     return reply->send(error_response(503, "the store is out of reach"));
   }

@@ -38,7 +38,6 @@ struct User {
   std::string name;
   Role role = Role::kViewer;
   Duration expires_at = Duration::max();  // since the Unix epoch
-  bool is_in_doubt = false;  // a controller that may yet prove to live has withdrawn the token
 };
 // Who may use the API. The key is the secret's SHA-256, so that the time that a search takes says
 // nothing about any secret.
