@@ -487,3 +487,4 @@ These were accepted:
 - These only gained forms or checks, and the old ones are as they were: `black_hole_on_a_thin_link`, `late_level_file_fails_a_sound_host`, `patch_host_reads_two_boot_ids`, `restart_forgets_a_booting_guests_memory`, `running_job_forgets_its_finished_cells`, `starved_agents_resume_late`, vm_processes_test.cc, test_store_releases.py and test_upgrade.py. `restore_erases_a_reported_loss` also waits in fewer forms, which is stricter.
 - The model hosts, the dashboard's stage and the store's rig gained options with the old defaults. The agents' rig prints a sanitizer's report, and fails as before.
 - `init_stops_updating_a_client_file old` demanded that `ferry init` drop a deleted controller's address from a list of 0.4. Nothing tells that from an address which the operator added, so it contradicted `init_drops_an_added_controller`. It still demands the exact list, with the new controller, and now also that the kept address is named.
+- `withheld_proof_is_shown_too_soon off` no longer passes on a refused enrolment. It also starts the VM, evacuates its first host, and wants the TPM's state kept. `dead_keeper_lets_a_change_in` only gained a form. The relay of libvirt's calls now passes descriptors on, and ends without a traceback when its libvirtd does.
