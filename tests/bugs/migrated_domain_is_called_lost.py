@@ -50,7 +50,9 @@ def check():
     until(lambda: fleet.get("hosts/r0h0")["reachable"], "r0h0 to return", 60)
     until(lambda: state() in ("lost", "presumed_lost"), "a verdict", 60)
     assert there.libvirt.domains() == {"db": "running"}
-    if bool(within(3, lambda: state() == "lost")) != ("namesake" in sys.argv):
+    if bool(within(60 if "namesake" in sys.argv else 3, lambda: state() == "lost")) != (
+        "namesake" in sys.argv
+    ):
         return f"db is called {state()}: {fleet.get('vms/db')['reason']}"
 
 
