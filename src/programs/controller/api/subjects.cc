@@ -75,9 +75,9 @@ void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector
 // Refuses the call unless the path names exactly one subject.
 void find_subject(const CallPtr& call, const OnAnswer& on_found) {
   Question search;
+  search.set_receipt(call->question_for({}).receipt());
   if (call->request.target.path.starts_with("/v1/vms/")) {
     search.set_vm(call->id);
-    search.set_receipt(call->question_for({}).receipt());
     const auto is_enough = [call](const Answer& answer) {
       const auto is_it = [&](const api::Vm& vm) { return is_drawn_uid_of(vm, call->id); };
       return call->request.method == "GET" && std::ranges::any_of(answer.vms(), is_it);

@@ -5,7 +5,7 @@
 #include "core/fleet/model/host_record.h"
 #include "core/fleet/observe/door.h"
 #include "io/store/keys.h"
-#include "programs/controller/cells/notes.h"
+#include "programs/controller/cells/receipts.h"
 
 namespace ferry::controller {
 namespace {
@@ -160,6 +160,27 @@ Result<> take_guests(store::Client& store, const std::string& host, const Guests
   return {};
 }
 
+// Those of requests about the hosts or their guests, whose repeats will now come to this cell.
+Result<> take_receipts(store::Client& store, const CellId& from, const std::set<std::string>& hosts,
+                       const Records& all, Changes& changes) {
+  const std::string prefix = store::keys::records(from);
+  const auto entries = store.list(store::Keys::under(prefix + Receipts::kKeys));
+  if (!entries) return fail(entries.error());
+  const auto has_come = [&](const api::Host& host) { return hosts.contains(host.id()); };
+  const auto has_come_along = [&](const api::Vm& vm) {
+    return hosts.contains(vm.host()) || all.contains("vm/" + vm.uid());
+  };
+  for (const store::Entry& entry : *entries) {
+    Note note;
+    if (!note.ParseFromString(entry.value)) continue;
+    if (std::ranges::any_of(note.receipt().hosts(), has_come) ||
+        std::ranges::any_of(note.receipt().vms(), has_come_along)) {
+      changes.push_back({entry.key.substr(prefix.size()), entry.value});
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 // A cell keeps its leader's key when it leaves the hosts file.
@@ -238,6 +259,8 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
     guests[other] = std::move(*found);
     return {};
   };
+  std::map<CellId, std::set<std::string>> newcomers;
+  Changes of_hosts;
   for (const auto& [name, its_stays] : *stays) {
     arrivals.hosts.insert(name);
     records::Record& record = all["host/" + name];
@@ -250,6 +273,7 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
     for (const Stay& stay : its_stays) {
       if (has_taken(before, stay)) continue;
       has_news = true;
+      newcomers[stay.cell].insert(name);
       const auto came_after = [&](const Stay& later) { return has_taken(later.record, stay); };
       const bool is_superseded = std::ranges::any_of(its_stays, came_after);
       if (!is_superseded) fleet::take_over_holds(stay.record, ours);
@@ -275,14 +299,20 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
           take_guests(store, name, guests[stay.cell], cells, is_return, all, changes);
       if (!taken) return fail(taken.error());
     }
-    // After its guests, in case the write is cut short.
-    if (has_news) changes.push_back({"host/" + name, record.SerializeAsString()});
+    if (has_news) of_hosts.push_back({"host/" + name, record.SerializeAsString()});
   }
   for (const auto& [name, its_stays] : *stays) {
     for (const Stay& stay : its_stays) {
       if (auto read = read_guests(stay.cell); !read) return fail(read.error());
     }
   }
+  for (const auto& [from, names] : newcomers) {
+    if (auto taken = take_receipts(store, from, names, all, changes); !taken) {
+      return fail(taken.error());
+    }
+  }
+  // After their guests and receipts, in case the write is cut short.
+  changes.insert(changes.end(), of_hosts.begin(), of_hosts.end());
   return arrivals;
 }
 

@@ -1,5 +1,5 @@
 // What a cell takes over when the hosts file gives it another cell's host: all that keeps the host
-// closed or has opened it, and the records of its guests.
+// closed or has opened it, the records of its guests, and the receipts of requests about them.
 //
 // The controllers don't read a file at one moment, so the old cell may still take commands. Its
 // records are final only once it has *released* the host, by writing the key away/HOST. A cordon is
