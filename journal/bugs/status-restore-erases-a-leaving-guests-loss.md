@@ -10,6 +10,6 @@
 
 **Test.** `restore_erases_a_reported_loss leaving`, with and without `older`. Both failed before.
 
-**Still open** if that host returns only after the restore: the form `untold`. Other hosts could keep the loss meanwhile, as they keep [a cordon](hosts-restore-forgets-a-missed-word.md). That was not tried.
+[Other hosts keep the loss](status-restore-erases-a-gone-hosts-loss.md) in case that host returns only after the restore.
 
 **Cost.** One write on the host for each such loss.

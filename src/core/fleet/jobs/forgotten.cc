@@ -98,6 +98,19 @@ wire::Relabelling relabelling_of(const Vm& vm) {
   return change;
 }
 
+bool is_proven_lost(const Vm& vm) {
+  return vm.status->state == api::Vm::lost && vm.status->recorded.is_proven &&
+         !vm.status->has_image;
+}
+
+wire::Past::End end_of(const Vm& vm) {
+  wire::Past::End end;
+  end.set_vm(vm.spec->vm());
+  end.set_generation(vm.status->recorded.generation);
+  *end.mutable_spec() = *vm.spec;
+  return end;
+}
+
 void recall_forgotten(Model& model, const Host& host) {
   recall_later_roll(model, host);
   recall_closing(model, host, host.report->closed_at());

@@ -13,5 +13,7 @@ void recall_closing(Model& model, const Host& host, uint64_t closed_at);
 
 // The latest change of its labels, as a host keeps it.
 wire::Relabelling relabelling_of(const Vm& vm);
+bool is_proven_lost(const Vm& vm);  // and no image is left to tell of it
+wire::Past::End end_of(const Vm& vm);
 
 }  // namespace ferry::fleet

@@ -159,6 +159,49 @@ TEST_P(Forgotten, ACordonThatItsHostMissedReturnsOnTheWordOfTwoOthers) {
   EXPECT_EQ(rig.host("r0h0").state(), api::in_service);
 }
 
+class KeptLoss : public ::testing::Test {
+ protected:
+  // The store lacks the guest, as if it had gone back or had long since deleted it.
+  KeptLoss() {
+    const Store earlier = rig.store;
+    rig.create("db", "r0h0", 16);
+    word.set_host("r0h0");
+    word.set_store(rig.store_id);
+    word.set_cell(rig.cell_id.value);
+    *word.mutable_loss()->mutable_spec() = rig.hosts["r0h0"].images.at("db").guest.spec();
+    word.mutable_loss()->set_vm(word.loss().spec().vm());
+    word.mutable_loss()->set_generation(1);
+    rig.hosts.power_off(rig.hosts["r0h0"]);
+    rig.depose();
+    rig.store = earlier;
+  }
+
+  bool is_listed_after(const std::vector<std::string>& keepers) {
+    for (const auto& name : keepers) *rig.hosts[name].past.mutable_standing()->add_missed() = word;
+    rig.elect();
+    rig.run(20s);
+    return rig.cell->vm(VmId("db")).has_value();
+  }
+
+  Rig rig{1, 3, 2048};
+  wire::Standing::Missed word;
+};
+
+TEST_F(KeptLoss, ReturnsAfterARestoreOnTheWordOfTwoHosts) {
+  ++rig.store_id;
+  EXPECT_FALSE(is_listed_after({"r0h1"}));
+  ASSERT_TRUE(is_listed_after({"r0h2"}));
+  EXPECT_EQ(rig.vm("db").state(), api::Vm::lost);
+}
+
+TEST_F(KeptLoss, IsOutdatedByTheStoreThatHadIt) { EXPECT_FALSE(is_listed_after({"r0h1", "r0h2"})); }
+
+TEST_F(KeptLoss, IsLeftToTheCellThatHadIt) {
+  ++rig.store_id;
+  word.set_cell("another");
+  EXPECT_FALSE(is_listed_after({"r0h1", "r0h2"}));
+}
+
 TEST(TwoCells, AnUncordonByAFastClockLiftsNoCordonThatItsCellNeverSaw) {
   const auto record_after = [](Duration wait, bool lifts, const std::string& cell) {
     Rig rig{1, 1, 2048};

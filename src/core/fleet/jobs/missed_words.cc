@@ -14,9 +14,27 @@ using Missed = wire::Standing::Missed;
 constexpr size_t kKeepers = 3;
 constexpr size_t kKeepersBelieved = 2;
 constexpr int kMostWords = 1000;
+constexpr size_t kMostBytesOfLosses = 16 * kKiB;  // they are in all orders to a keeper
+
+bool recall_loss(Model& model, const Missed& word, bool is_believed) {
+  const wire::Past::End& end = word.loss();
+  const Host* host = find(model.hosts(), word.host());
+  if (host == nullptr || model.deletions->contains(end.vm())) return true;
+  if (is_believed) Observer(model).recall_loss(*host, end);
+  const Vm* vm = find(model.vms(), end.vm());
+  return vm ? vm->status->recorded.is_proven || vm->status->runs_whole : is_believed;
+}
+
+// A keeper may have been away while the guest was deleted. Only the cell that had the loss would
+// know that, and a store that has not been replaced knows better than any keeper.
+bool is_outdated(const Model& model, const Missed& word) {
+  return word.has_loss() && (word.store() == model.leadership.store ||
+                             word.cell() != model.leadership.cell.value);
+}
 
 // Returns whether the store now has that word, or a later one.
 bool carry_out(Model& model, const Missed& word, bool is_believed) {
+  if (word.has_loss()) return recall_loss(model, word, is_believed);
   if (!word.has_relabelling()) {
     const Host* host = find(model.hosts(), word.host());
     if (host && is_believed) recall_closing(model, *host, word.closed_at());
@@ -53,6 +71,27 @@ void add_words_missed_by(const Host& host, wire::Standing& all) {
   }
 }
 
+// Those that their own hosts can't tell of come first.
+void add_losses(const Model& model, wire::Standing& all) {
+  size_t bytes = 0;
+  for (const bool its_host_tells : {false, true}) {
+    for (const Vm* vm : model.totals->troubled) {
+      if (!is_proven_lost(*vm)) continue;
+      const Host& host = vm->host();
+      const bool tells =
+          host.status->reachable && std::ranges::count(host.report->deaths(), vm->id) > 0;
+      if (tells != its_host_tells) continue;
+      Missed& word = *all.add_missed();
+      word.set_host(host.name());
+      *word.mutable_loss() = end_of(*vm);
+      word.set_store(model.leadership.store);
+      word.set_cell(model.leadership.cell.value);
+      bytes += word.ByteSizeLong();
+      if (bytes > kMostBytesOfLosses) return;
+    }
+  }
+}
+
 }  // namespace
 
 void hear_missed_words(Model& model, const Host& keeper) {
@@ -60,6 +99,7 @@ void hear_missed_words(Model& model, const Host& keeper) {
        keeper.report->past().standing().missed() | std::views::take(kMostWords)) {
     const wire::Relabelling& change = word.relabelling();
     if (!Observer(model).is_dated(change.labels(), change.at())) continue;
+    if (is_outdated(model, word)) continue;
     Model::MissedWords::Told& told = model.missed_words.told[word.SerializeAsString()];
     told.word = word;
     told.by.insert(keeper.name());
@@ -81,6 +121,7 @@ void tend_missed_words(Model& model) {
       keepers.push_back(name);
     }
   }
+  add_losses(model, all);
   if (!is_any_away) model.missed_words.told.clear();
 
   std::map<std::string, wire::Standing> to_keep;

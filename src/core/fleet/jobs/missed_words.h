@@ -1,6 +1,7 @@
 // A host that is away can't save a cordon, or a change of its guest's labels, and the store may go
-// back before it returns. So three other hosts keep that word meanwhile. A leader whose store lacks
-// it believes two of them, since one stolen key can't be both.
+// back before it returns. So three other hosts keep that word meanwhile. They also keep the losses
+// of guests, whose own hosts may never return. A leader whose store lacks a word believes two of
+// them, since one stolen key can't be both.
 #pragma once
 
 #include "core/fleet/model/model.h"

@@ -53,6 +53,8 @@ class Observer {
   static bool believes(const Host& host, const Vm& vm);
   // An operator says that this host's claim is the true one. Returns false if it makes none.
   bool settle(const Vm& vm, const Host& host);
+  // Two hosts say that a leader had proof of this loss on that host.
+  void recall_loss(const Host& host, const wire::Past::End& end);
   // Call it before the guest is erased.
   void forget(const Vm& vm);
 
@@ -91,6 +93,7 @@ class Observer {
   void set_labels(const Vm& vm, const wire::Labels& labels);
   void note_claims(const Vm& vm);
   void absorb(const Host& host, const wire::Outcome& outcome);
+  const Vm* introduce_dead(const Host& host, const wire::Past::End& end);
   void recall_death(const Host& host, const wire::Past::End& end);
   void absorb(const Host& host, const wire::Past::End& end);
 

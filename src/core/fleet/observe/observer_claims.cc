@@ -399,12 +399,30 @@ void Observer::recall_death(const Host& host, const wire::Past::End& end) {
       model_.deletions->contains(end.vm()) ||
       (!last_cell.empty() && last_cell != model_.leadership.cell.value) ||
       (observed(host).predates_store && host.stored->store() == model_.leadership.store);
-  if (may_be_deleted || !is_sound(end.spec()) || end.spec().vm() != end.vm()) return;
-  const Vm* vm = introduce(host, end.spec());
+  const Vm* vm = may_be_deleted ? nullptr : introduce_dead(host, end);
   if (vm == nullptr) return;
-  note_started(*vm, {&host, observed(host).incarnation, end.generation()});
   observed(*vm).death = host.name() + " says: it died";
   model_.touch(*vm);
+}
+
+void Observer::recall_loss(const Host& host, const wire::Past::End& end) {
+  // A host that has gone to another cell took its guests' records along.
+  if (observed(host).listed && !model_.vms().contains(end.vm())) introduce_dead(host, end);
+  const Vm* vm = find(model_.vms(), end.vm());
+  if (vm == nullptr) return;
+  VmObserved& seen = observed(*vm);
+  if (seen.is_tracked || end.generation() < seen.place.generation) return;
+  note_death(*vm, host, end.generation());
+  if (seen.death.empty())
+    seen.death = "it was lost on " + host.name() + ", as other hosts remember";
+  if (!std::exchange(seen.was_proven_lost, true)) model_.touch(*vm);
+}
+
+const Vm* Observer::introduce_dead(const Host& host, const wire::Past::End& end) {
+  if (!is_sound(end.spec()) || end.spec().vm() != end.vm()) return nullptr;
+  const Vm* vm = introduce(host, end.spec());
+  if (vm) note_started(*vm, {&host, observed(host).incarnation, end.generation()});
+  return vm;
 }
 
 // This decides only what a guest is called once no host has it, so any host is believed.
