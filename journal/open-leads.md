@@ -4,7 +4,6 @@
 *2027-01-08* These were read in the code, or seen in passing. None has a test.
 - `starved_agents_resume_late` failed once in seven post-copy runs at a load of 300 or more. It resumed after 10.5 s and not 7.5, which is one more period. An agent probably got no core in one of its turns of 0.24 s.
 - A model guest once ended on its source in a pre-copy, before any fault, on a machine at a load of 700 whose process ids wrapped about every minute. It wrote nothing, the kernel killed nothing for memory, and its agent logged no order or damage. Its record shows that it had finished its last access, and its sandbox refuses calls without killing. So a signal from outside is likely, but not proven. One rig could kill another test's guest by a stale id, and no longer can. The agent now names the signal in the reason for a death.
-- `ferry plan` and a dry run once disagreed for about 3 s after a silent host had returned. An inventory does not say that a host is still distrusted.
 - A cell that waits for a silent libvirt should now [pass its turn](bugs/rolls-silent-rack-stops-later-cells.md). That was not run.
 - A run that reboots its host, arranges a second reboot and exits would be caught if every run had to print that no reboot is pending. We chose to keep 0.3's rebooting commands working.
 - A bricked host is set aside, and not blamed on its patch, inside a true outage of its rack, or by a new leader if all its neighbours were long silent. The roll halts either way.
@@ -79,7 +78,7 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - A failed replay in `recover` now quotes etcd's fatal line, and not its first warning. This was read, and not run.
 - `ferry plan` does not hang on extreme inventories. With `deploy/inventories/small.json`, it answered in 7 s for a `host_link_mbit` of 1, and in 2 s for the largest `soak_s`.
 - Not tried: a store that stops at 2 GiB until `clear-alarm`; an idle member that takes no write for 30 s after a snapshot; a learner that is not promoted beside a frozen member; a member that ignores a stop while it reads a large disk.
-  Nor was a retracted loss that shows again until its host's old cell has read the hosts file, or what a lying host can claim of a guest that has no key since a restore.
+  Nor was what a lying host can claim of a guest that has no key since a restore.
 
 ## A loss whose host is away at a restore
 *2027-01-09* A fix for `restore_erases_a_reported_loss leaving untold` had other hosts keep their cell's losses. It was undone, since an independent check, by a model, showed a worse bug: a rack that returned in another cell brought a deleted guest back as lost.
@@ -119,3 +118,10 @@ We left it. The job starts no move, and closing is what keeps the hosts from gai
 
 **Rolls**
 - A silent canary may hold kinds that are already proven, and `host retry` may pass another cell's canary.
+## Settled about the API
+*2027-01-09* Each was run once on the programs of `3884011c`, unless it says otherwise.
+- A restored roll does not forgive a crash before a planned reboot. Its canary crashed in its soak, was evacuated and rebooted, and a backup from before the crash was restored. The roll halted, with that failure, which the host had kept. It did not if an operator had uncordoned the host meanwhile, which lifts a failure.
+- A cordon's reason with U+009B, DEL or U+202E gets 400. So does `nodeset='&#xD800;'`, with an error that is UTF-8.
+- `ferry plan` exits with 2 at once for 4294967295 `runs` or `spare_hosts`.
+- `ferry vm verify` of a guest on a silent host exits with 5.
+- By reading, a viewer's malformed dry run still gets 403, since nothing shows that it is a dry run. A list of jobs with `partial=true` has a silent cell's jobs as they were a moment ago, and names that cell. Neither was changed.

@@ -506,6 +506,7 @@ components:
           description: The active domains of its libvirt that are not its guests, as last heard
           items: {type: object, required: [name, memory_mib], properties: {name: {type: string}, memory_mib: {type: integer}}}
         only_in_store: {type: boolean, description: "Only in the answer to a cordon, if the host is away or has not put that on its disk within a second. The cordon holds, and other hosts soon keep it for one that is away"}
+        domains_in_doubt: {type: string, description: "Why `unknown_domains` may be incomplete"}
         blocker: {type: string, description: "What keeps it from being empty, apart from its guests: unknown domains, a silent libvirt, an agent that can't tell, a disk that can't be written, or a lost guest's image"}
         vms: {type: integer, description: "Its images, or the guests on record if this leader has no report of it"}
         migrations_in: {type: integer}

@@ -1,11 +1,17 @@
-# repeat-misses-its-host: the repeat of an uncordon lifts a later cordon, if its host has changed its cell
+# api-repeat-misses-its-host: the repeat of an uncordon lifted a later cordon, if its host had changed its cell
 
-**Open.** Found by an independent check of the fix for repeated changes of guests, by a model.
+**Fixed.** Found by an independent check of the fix for repeated changes of guests, by a model.
 
-**How it shows.** A host is uncordoned with a key, given to another cell, and cordoned there. The repeat of the first request gets 200, and puts the host in service.
+**How it showed.** A host was uncordoned with a key, given to another cell, and cordoned there. The repeat of the first request got 200, and put the host in service. A repeated change of a guest's labels did the same once its old cell was gone.
 
-**Cause.** Only the old cell has the receipt. `find_subject` in `api/subjects.cc` asks every cell for it only if the subject is a guest.
+**Cause.** Only the old cell had the receipt. It was not asked about a host, and a merged cell has no leader to ask.
 
-**Fix.** None has been tried.
+**Fix.** A cell that takes over a host takes the receipts of requests about it and its guests, before and again after its release. While two cells have a host, either may have the receipt, so every keyed change asks all cells for it.
 
-**Test.** `repeated_uncordon_opens_a_host_in_its_new_cell` is expected to fail.
+**Tried in vain.** To wait for every cell, as a change of a guest by name does, would let one frozen leader hold up all cordons, and misses a merged cell.
+
+**What it does not cover.** While two cells have the host, a repeat is carried out again if the leader with the receipt takes over 0.25 s longer than the other.
+
+**Test.** `repeated_uncordon_opens_a_host_in_its_new_cell`, in three forms. Each failed before.
+
+**Cost.** A keyed change of a host or a move waits up to 0.25 s for a slow cell.

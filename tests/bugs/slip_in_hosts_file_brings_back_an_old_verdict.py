@@ -5,7 +5,7 @@ the leader of cell1, and is put right. Cell0 then reads its records again while 
 
 Breaks P30. Cause: `is_return` (controller/cells/arrivals.cc) holds if the other cell has ever had the host from this one.
 
-With `control` the file has no slip.
+With `control` the file has no slip. With `meanwhile` the guest is looked at during the slip.
 """
 
 import signal
@@ -62,6 +62,10 @@ def check():
         credentials.HOSTS_FILE.write_text(wrong)
         leader.process.send_signal(signal.SIGHUP)
         until(lambda: cells() == ["cell0", "cell1"], "both cells to have the host", 60)
+        if "meanwhile" in sys.argv:
+            states = [vm["state"] for vm in fleet.get("vms")["items"]]
+            if len(states) != 1 or "lost" in states:
+                return f"during the slip, the one guest, which runs, is listed as {states}"
         credentials.HOSTS_FILE.write_text(right)
         leader.process.send_signal(signal.SIGHUP)
         until(lambda: cells() == ["cell0"], "cell1 to give the host up", 60)

@@ -200,6 +200,7 @@ api::Host view_of(const Model& model, const Host& host) {
     unknown.set_name(domain.name());
     unknown.set_memory_mib(to_mib(domain.pages()));
   }
+  view.set_domains_in_doubt(host.report->census().doubt());
   for (const Vm* vm : refused_for_their_names(model, host)) view.add_namesakes(vm->name());
   if (const std::string why = why_never_empty(model, host); !why.empty()) {
     view.set_blocker(host.name() + " " + why);

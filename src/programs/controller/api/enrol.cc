@@ -36,7 +36,18 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
   Enrolment(CallPtr call, api::EnrolRequest request)
       : call_(std::move(call)), request_(std::move(request)) {}
 
+  // A survey has the hosts count their domains afresh, so that one which has just started is seen.
   void start() {
+    if (!request_.after().empty()) return find_hosts();
+    Question survey;
+    api::JobRequest& which = *survey.mutable_survey()->mutable_request();
+    which.add_hosts(request_.hosts());
+    which.set_selector(request_.selector());
+    call_->parts.leaders.ask_all(survey, [self = shared_from_this()](auto) { self->find_hosts(); });
+  }
+
+ private:
+  void find_hosts() {
     if (request_.hosts() == "all") return list_hosts("");
     Question question;
     question.set_host(request_.hosts());
@@ -47,7 +58,6 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     });
   }
 
- private:
   void list_hosts(const std::string& rack) {
     Question question;
     Question::List& list = *question.mutable_hosts();
@@ -103,6 +113,8 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     if (!host.reachable()) return add_error(host.id(), "is unreachable");
     if (host.unknown_domains().empty() && !host.blocker().empty()) {
       add_error(host.id(), host.blocker());
+    } else if (!host.domains_in_doubt().empty()) {
+      add_error(host.id(), "may run more domains: " + host.domains_in_doubt());
     }
     for (const api::Host::Domain& domain : host.unknown_domains()) {
       const std::string& pattern = request_.domains();

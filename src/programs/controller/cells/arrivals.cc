@@ -284,9 +284,11 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
               .if_written_at(store::keys::records(stay.cell) + "host/" + name, stay.written_at)
               .read({release_of(stay)}));
       if (!released) return fail(released.error());
+      const bool is_return = taken_at(stay.record, cell) > taken_at(before, stay.cell);
       const bool exists = listed.cells.contains(stay.cell) || led.contains(stay.cell);
       if (exists && (!released->succeeded || released->entries.empty())) {
         arrivals.unreleased.insert(name);
+        if (is_return) arrivals.unreturned.insert(name);
         arrivals.awaited_cells.insert(stay.cell);
         arrivals.awaited.push_back(release_of(stay));
         continue;
@@ -294,7 +296,6 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
       (*ours.mutable_taken_from())[stay.cell.value] = stay.written_at;
       if (is_superseded) continue;
       if (auto read = read_guests(stay.cell); !read) return fail(read.error());
-      const bool is_return = taken_at(stay.record, cell) > taken_at(before, stay.cell);
       const Result<> taken =
           take_guests(store, name, guests[stay.cell], cells, is_return, all, changes);
       if (!taken) return fail(taken.error());

@@ -25,6 +25,7 @@ inline const std::string kAway = "away/";  // HOST: the cell that a hosts file g
 struct Arrivals {
   std::set<std::string> hosts;       // of which another cell has a record
   std::set<std::string> unreleased;  // not to be heard yet, as they may have a cordon that we lack
+  std::set<std::string> unreturned;  // those whose guests another cell has had since we did
   std::vector<std::string> awaited;  // the keys by which those cells have yet to release them
   std::set<CellId> awaited_cells;
   std::set<std::string> other_guests;  // that those cells list, and not just from a backup

@@ -208,7 +208,9 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
     entries = records.load();
     if (!entries) return fail(entries.error());
   }
-  const std::vector<std::string> guests = guests_of(away, all);
+  std::set<std::string> elsewhere = arrivals->unreturned;
+  elsewhere.insert(away.begin(), away.end());
+  const std::vector<std::string> guests = guests_of(elsewhere, all);
   std::set<std::string> left_out(guests.begin(), guests.end());
   for (const std::string& host : away) {
     left_out.insert("host/" + host);
