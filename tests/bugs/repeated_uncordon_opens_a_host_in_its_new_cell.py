@@ -51,7 +51,9 @@ def check():
         fleet.post("hosts/r0h0/cordon", reason="bad memory")
         status = until(request, "an answer", 30)
         if (host := fleet.get("hosts/r0h0")).get("reason") != "bad memory":
-            return f"the repeat got {status}, and lifted a later cordon: the host is {host['state']}"
+            return (
+                f"the repeat got {status}, and lifted a later cordon: the host is {host['state']}"
+            )
     if status != 200:
         return f"the repeat got {status}, and not the first answer"
 

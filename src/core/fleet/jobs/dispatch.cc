@@ -1026,7 +1026,8 @@ api::Plan dry_run(const Model& model, const Job& job) {
   // The job would wait for a host that is only just back (patience.h).
   for (const Host* host : survey.hosts) {
     survey.layout.hosts[host->index_in_plan].steady |= host->status->reachable &&
-        !host->status->recorded.quarantined && !lacks_network(model, *host);
+                                                       !host->status->recorded.quarantined &&
+                                                       !lacks_network(model, *host);
   }
   Survey::Bystanders bystanders = survey.bystanders(0);
   const Rehearsal rehearsal = rehearse(survey.layout, 0, bystanders.guests);

@@ -28,8 +28,8 @@ bool recall_loss(Model& model, const Missed& word, bool is_believed) {
 // A keeper may have been away while the guest was deleted. Only the cell that had the loss would
 // know that, and a store that has not been replaced knows better than any keeper.
 bool is_outdated(const Model& model, const Missed& word) {
-  return word.has_loss() && (word.store() == model.leadership.store ||
-                             word.cell() != model.leadership.cell.value);
+  return word.has_loss() &&
+         (word.store() == model.leadership.store || word.cell() != model.leadership.cell.value);
 }
 
 // Returns whether the store now has that word, or a later one.

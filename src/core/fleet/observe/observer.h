@@ -94,6 +94,7 @@ class Observer {
   void note_claims(const Vm& vm);
   void absorb(const Host& host, const wire::Outcome& outcome);
   const Vm* introduce_dead(const Host& host, const wire::Past::End& end);
+  void absorb_orphan(const Host& host, const wire::MigrationReport& side);
   void recall_death(const Host& host, const wire::Past::End& end);
   void absorb(const Host& host, const wire::Past::End& end);
 

@@ -82,6 +82,7 @@ void Observer::replace_report(const Host& host, wire::Report& other, bool is_fir
   for (const wire::MigrationReport& side : report.migrations()) revive(host, side);
   for (const int index : changed) absorb_image(host, index);
   for (const wire::MigrationReport& side : report.migrations()) absorb(host, side);
+  for (const wire::MigrationReport& side : report.orphans()) absorb_orphan(host, side);
   for (const Outcome& outcome : report.outcomes()) {
     note_last_trace(host, outcome, is_first);
     absorb(host, outcome);

@@ -125,6 +125,15 @@ void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
   note_claims(**migration->vm);
 }
 
+// If its loss has been retracted, an orphan's move is in flight, and its guest goes on waiting.
+void Observer::absorb_orphan(const Host& host, const wire::MigrationReport& side) {
+  const Migration* move = find_migration(host, side.spec().id());
+  if (move && !move->status->ended() && move->destination == &host &&
+      side.role() == wire::DESTINATION && is_same_move(move->spec, side.spec())) {
+    note_figures(*move, side);
+  }
+}
+
 // Every outcome is acknowledged, so one that tells of a loss must put its guest on record first,
 // however much the store has forgotten. Any other may be the last trace of a loss too, but only if
 // it is in the first report of a forgotten host. Otherwise it is an old disk's, from long ago.
