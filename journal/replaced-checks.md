@@ -488,3 +488,7 @@ These were accepted:
 - The model hosts, the dashboard's stage and the store's rig gained options with the old defaults. The agents' rig prints a sanitizer's report, and fails as before.
 - `init_stops_updating_a_client_file old` demanded that `ferry init` drop a deleted controller's address from a list of 0.4. Nothing tells that from an address which the operator added, so it contradicted `init_drops_an_added_controller`. It still demands the exact list, with the new controller, and now also that the kept address is named.
 - `withheld_proof_is_shown_too_soon off` no longer passes on a refused enrolment. It also starts the VM, evacuates its first host, and wants the TPM's state kept. `dead_keeper_lets_a_change_in` only gained a form. The relay of libvirt's calls now passes descriptors on, and ends without a traceback when its libvirtd does.
+
+## A host is listed once
+*2027-01-09* Four scenes waited for the fleet's list to show a host in two cells, which [it no longer does](bugs/cells-host-between-cells.md). They now ask each cell for its own list, through `cells_with`. Their verdicts are unchanged.
+They are `cordon_is_lost_while_files_differ`, `cordon_is_lost_while_a_cell_is_merged`, `slip_in_one_file_loses_a_later_cordon` and `slip_in_hosts_file_brings_back_an_old_verdict`.

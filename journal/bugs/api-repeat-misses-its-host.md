@@ -6,12 +6,10 @@
 
 **Cause.** Only the old cell had the receipt. It was not asked about a host, and a merged cell has no leader to ask.
 
-**Fix.** A cell that takes over a host takes the receipts of requests about it and its guests, before and again after its release. While two cells have a host, either may have the receipt, so every keyed change asks all cells for it.
+**Fix.** A cell that takes over a host takes the receipts of requests about it and its guests, before and again after its release. [Only one cell at a time](cells-host-between-cells.md) takes requests about a host.
 
 **Tried in vain.** To wait for every cell, as a change of a guest by name does, would let one frozen leader hold up all cordons, and misses a merged cell.
 
-**What it does not cover.** While two cells have the host, a repeat is carried out again if the leader with the receipt takes over 0.25 s longer than the other.
-
 **Test.** `repeated_uncordon_opens_a_host_in_its_new_cell`, in three forms. Each failed before.
 
-**Cost.** A keyed change of a host or a move waits up to 0.25 s for a slow cell.
+**Cost.** One more read and write of the store when a host changes cells.

@@ -30,7 +30,7 @@ def check():
     for name, controller in everyone.items():
         if name != old or CONTROL:
             controller.process.send_signal(signal.SIGHUP)
-    until(lambda: "cell1" in [one["cell"] for one in shown()], "cell1 to have the host", 60)
+    until(lambda: "cell1" in cells_with(fleet, "r0h0"), "cell1 to have the host", 60)
     time.sleep(3)
     fleet.controllers = {old: everyone[old]}
     fleet.post("hosts/r0h0/cordon", reason="bad memory")

@@ -20,7 +20,7 @@ def check():
     right, host = credentials.HOSTS_FILE.read_text(), fleet.hosts["r0h0"]
     wrong = right.replace("r0h0 r0 cell0", "r0h0 r0 cell1")
     shown = lambda: [one for one in fleet.get("hosts")["items"] if one["id"] == "r0h0"]
-    cells = lambda: sorted(one["cell"] for one in shown())
+    cells = lambda: cells_with(fleet, "r0h0")
 
     def give_to(cell):
         credentials.HOSTS_FILE.write_text(right if cell == "cell0" else wrong)

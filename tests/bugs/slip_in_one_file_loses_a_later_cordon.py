@@ -21,7 +21,7 @@ def check():
     fleet.start()
     first, host = credentials.HOSTS_FILE.read_text(), fleet.hosts["r0h0"]
     shown = lambda: [one for one in fleet.get("hosts")["items"] if one["id"] == "r0h0"]
-    cells = lambda: [one["cell"] for one in shown()]
+    cells = lambda: cells_with(fleet, "r0h0")
     write = lambda cell: credentials.HOSTS_FILE.write_text(
         first.replace("r0h0 r0 cell0", f"r0h0 r0 {cell}")
     )

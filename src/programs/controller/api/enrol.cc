@@ -1,6 +1,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <boost/json/serialize.hpp>
 
 #include "base/ids.h"
 #include "programs/controller/api/handlers.h"
@@ -38,15 +39,32 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
 
   // A survey has the hosts count their domains afresh, so that one which has just started is seen.
   void start() {
-    if (!request_.after().empty()) return find_hosts();
     Question survey;
+    survey.set_receipt(receipt());
     api::JobRequest& which = *survey.mutable_survey()->mutable_request();
-    which.add_hosts(request_.hosts());
+    if (request_.after().empty()) which.add_hosts(request_.hosts());
     which.set_selector(request_.selector());
-    call_->parts.leaders.ask_all(survey, [self = shared_from_this()](auto) { self->find_hosts(); });
+    call_->parts.leaders.ask_all(survey,
+                                 std::bind_front(&Enrolment::take_survey, shared_from_this()));
   }
 
  private:
+  std::string receipt() const {
+    return request_.dry_run() ? "" : call_->question_for({}).receipt();
+  }
+
+  void take_survey(const std::vector<Answer>& answers) {
+    for (const Answer& answer : answers) {
+      if (!answer.has_receipt()) continue;
+      if (const auto page = parse_object(answer.receipt().page()))
+        return call_->respond(200, *page);
+    }
+    const auto away = std::ranges::find_if(answers, is_unavailable);
+    if (away != answers.end()) return void(call_->failed(*away));
+    if (!answers.empty()) keeper_ = answers[0].cell();
+    find_hosts();
+  }
+
   void find_hosts() {
     if (request_.hosts() == "all") return list_hosts("");
     Question question;
@@ -152,7 +170,13 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     if (awaited_ > 0) return;
     json::object page{{"items", std::move(items_)}};
     if (!next_.empty()) page["next"] = next_;
-    call_->respond(200, page);
+    if (receipt().empty()) return call_->respond(200, page);
+    // The guests have been made, so the answer is true even if it can't be kept.
+    Question keep;
+    keep.set_receipt(receipt());
+    keep.set_keep_page(json::serialize(page));
+    call_->parts.leaders.ask(keeper_, keep,
+                             [call = call_, page](const Answer&) { call->respond(200, page); });
   }
 
   const CallPtr call_;
@@ -161,6 +185,7 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
   json::array items_;
   size_t awaited_ = 0;
   std::string next_;
+  std::string keeper_;  // the cell that keeps the answer, for a repeat
 };
 
 }  // namespace

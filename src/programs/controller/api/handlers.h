@@ -35,6 +35,9 @@ void submit_job(const CallPtr& call);
 // that release or an earlier one, this refuses the call and returns true.
 enum class NewSince { kRelease3, kRelease4 };
 bool refuses_new_key(Call& call, std::string_view key, NewSince since = NewSince::kRelease3);
+// Asks each command's cell only whether it would refuse that as late. The answer is such a refusal,
+// or is empty.
+void try_fences(const CallPtr& call, std::vector<Question> trials, OnAnswer on_answer);
 void list_jobs(const CallPtr& call);
 void show_job(const CallPtr& call);
 void show_job_history(const CallPtr& call);

@@ -64,22 +64,8 @@ std::vector<Question> commands_for(const Call& call, const std::vector<Answer>& 
 void unless_overtaken(const CallPtr& call, std::vector<Question> trials,
                       const std::function<void()>& go_on) {
   if (trials.size() < 2) return go_on();
-  // A leader of 0.4.0 would carry a trial out.
-  const auto leadership = call->parts.services.election.leadership();
-  std::erase_if(trials, [&](const Question& trial) {
-    const auto cell = leadership->cells.find(CellId(trial.cell()));
-    if (cell == leadership->cells.end()) return true;
-    const auto leader = leadership->heartbeats.find(cell->second.controller);
-    return leader == leadership->heartbeats.end() || !leader->second.is_after_release_4();
-  });
-  for (Question& trial : trials) {
-    trial.clear_audit();
-    trial.clear_receipt();
-    trial.mutable_command()->mutable_fence()->set_is_trial(true);
-  }
-  call->parts.leaders.ask_each(std::move(trials), [=](const std::vector<Answer>& answers) {
-    const auto late = std::ranges::find_if(answers, is_overtaken);
-    if (late == answers.end() || !call->failed(*late)) go_on();
+  try_fences(call, std::move(trials), [=](const Answer& late) {
+    if (!call->failed(late)) go_on();
   });
 }
 
@@ -165,6 +151,26 @@ bool refuses_new_key(Call& call, std::string_view key, NewSince since) {
     return true;
   }
   return false;
+}
+
+void try_fences(const CallPtr& call, std::vector<Question> trials, OnAnswer on_answer) {
+  // A leader of 0.4.0 would carry a trial out.
+  const auto leadership = call->parts.services.election.leadership();
+  std::erase_if(trials, [&](const Question& trial) {
+    const auto cell = leadership->cells.find(CellId(trial.cell()));
+    if (cell == leadership->cells.end()) return true;
+    const auto leader = leadership->heartbeats.find(cell->second.controller);
+    return leader == leadership->heartbeats.end() || !leader->second.is_after_release_4();
+  });
+  for (Question& trial : trials) {
+    trial.clear_audit();
+    trial.clear_receipt();
+    trial.mutable_command()->mutable_fence()->set_is_trial(true);
+  }
+  call->parts.leaders.ask_each(std::move(trials), [on_answer](const std::vector<Answer>& answers) {
+    const auto late = std::ranges::find_if(answers, is_overtaken);
+    on_answer(late == answers.end() ? Answer() : *late);
+  });
 }
 
 void list_jobs(const CallPtr& call) {

@@ -182,6 +182,7 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
     case Question::kClaimBudgets:
     case Question::kSettleBudgets:
     case Question::kSample:
+    case Question::kKeepPage:
     case Question::kCommand:
     case Question::QUESTION_NOT_SET:
       return unavailable("the leader of cell " + question.cell() + " doesn't know this question");

@@ -24,7 +24,7 @@ inline const std::string kAway = "away/";  // HOST: the cell that a hosts file g
 
 struct Arrivals {
   std::set<std::string> hosts;       // of which another cell has a record
-  std::set<std::string> unreleased;  // not to be heard yet, as they may have a cordon that we lack
+  std::set<std::string> unreleased;  // they take no reports or requests here, as another cell may
   std::set<std::string> unreturned;  // those whose guests another cell has had since we did
   std::vector<std::string> awaited;  // the keys by which those cells have yet to release them
   std::set<CellId> awaited_cells;
@@ -63,6 +63,9 @@ Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
 Result<std::set<std::string>> held_elsewhere(store::Client& store, const CellId& cell,
                                              const HostsFile& listed,
                                              const std::set<std::string>& hosts);
+// Those of the hosts that this cell has released, and no other has taken over since.
+Result<std::set<std::string>> untaken(store::Client& store, const CellId& cell,
+                                      std::set<std::string> hosts);
 Result<bool> is_any_released(store::Client& store, const std::vector<std::string>& awaited);
 
 // Erases the guest's moves in flight, and leaves a note that each is owed its after-move command.

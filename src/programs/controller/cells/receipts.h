@@ -29,6 +29,7 @@ class Receipts {
   const Receipt* find(const std::string& receipt) const;
   void add(const std::string& receipt, Answer answer, Time now);
 
+  bool has_unwritten() const { return !unwritten_.empty(); }
   // For the end of the next write, so that no receipt is stored without its change.
   Notes::Changes take_changes(Time now);
 

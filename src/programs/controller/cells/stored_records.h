@@ -17,6 +17,8 @@ struct SoundRecords {
   Arrivals arrivals;
   // The moves that a backup shows on their way to a host that is away, by their guests' keys.
   std::map<std::string, BoundAway> bound_away;
+  // The racks of the hosts that are away, and that no other cell has taken over yet.
+  std::map<std::string, std::string> untaken;
 };
 
 // Loads a cell's records, after mending in the store those that a leader must not act on.
