@@ -149,5 +149,23 @@ TEST_F(EventLogs, AnOldLeadersStepOfAMoveDoesNotFollowItsEnd) {
   EXPECT_EQ(tell(1, "m-2", "preparing"), 2);
 }
 
+TEST_F(EventLogs, ACellsStepOfAJobDoesNotFollowItsEnd) {
+  const auto tell = [&](double time, const std::string& job, const std::string& state) {
+    api::Event event;
+    event.set_kind("job");
+    event.set_nonce(++added);
+    event.set_time(time);
+    event.set_job(job);
+    event.set_state(state);
+    log.add_again(event);
+    log.flush(60s);
+    return all_in(log).size();
+  };
+  EXPECT_EQ(tell(2, "j-1", "cancelled"), 1);
+  EXPECT_EQ(tell(1, "j-1", "cancelling"), 1);
+  EXPECT_EQ(tell(1, "j-2", "cancelling"), 2);
+  EXPECT_EQ(tell(1000, "j-1", "running"), 3);  // its key is used again
+}
+
 }  // namespace
 }  // namespace ferry::controller
