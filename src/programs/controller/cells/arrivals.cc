@@ -5,7 +5,7 @@
 #include "core/fleet/model/host_record.h"
 #include "core/fleet/observe/door.h"
 #include "io/store/keys.h"
-#include "programs/controller/cells/receipts.h"
+#include "programs/controller/cells/notes.h"
 
 namespace ferry::controller {
 namespace {
@@ -164,7 +164,7 @@ Result<> take_guests(store::Client& store, const std::string& host, const Guests
 Result<> take_receipts(store::Client& store, const CellId& from, const std::set<std::string>& hosts,
                        const Records& all, Changes& changes) {
   const std::string prefix = store::keys::records(from);
-  const auto entries = store.list(store::Keys::under(prefix + Receipts::kKeys));
+  const auto entries = store.list(store::Keys::under(prefix + std::string(Notes::kKeys)));
   if (!entries) return fail(entries.error());
   const auto has_come = [&](const api::Host& host) { return hosts.contains(host.id()); };
   const auto has_come_along = [&](const api::Vm& vm) {

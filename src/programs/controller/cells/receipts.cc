@@ -1,6 +1,13 @@
 #include "programs/controller/cells/receipts.h"
 
 namespace ferry::controller {
+namespace {
+
+std::string key_of(const std::string& receipt) {
+  return std::string(Notes::kKeys) + "receipt-" + receipt;
+}
+
+}  // namespace
 
 void Receipts::load(Notes::Batch& notes, Time now) {
   std::erase_if(notes, [&](const auto& entry) {
@@ -12,12 +19,12 @@ void Receipts::load(Notes::Batch& notes, Time now) {
 }
 
 const Receipts::Receipt* Receipts::find(const std::string& receipt) const {
-  const auto found = answers_.find(kKeys + receipt);
+  const auto found = answers_.find(key_of(receipt));
   return found == answers_.end() ? nullptr : &found->second;
 }
 
 void Receipts::add(const std::string& receipt, Answer answer, Time now) {
-  const std::string key = kKeys + receipt;
+  const std::string key = key_of(receipt);
   Note note;
   *note.mutable_receipt() = answer;
   unwritten_.push_back({key, note.SerializeAsString()});

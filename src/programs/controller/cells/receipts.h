@@ -21,8 +21,6 @@ class Receipts {
     Time since;  // this leader has had it
   };
 
-  static inline const std::string kKeys = std::string(Notes::kKeys) + "receipt-";
-
   // Takes the receipts out of the notes that a new leader has loaded.
   void load(Notes::Batch& notes, Time now);
 
