@@ -124,6 +124,5 @@ We left it. The job starts no move, and closing is what keeps the hosts from gai
 - A cordon's reason with U+009B, DEL or U+202E gets 400. So does `nodeset='&#xD800;'`, with an error that is UTF-8.
 - `ferry plan` exits with 2 at once for 4294967295 `runs` or `spare_hosts`.
 - Seed 72063's report, which counted a retracted loss's stall twice, did not repeat in four runs of two losses of one move. Those runs showed [another bug](bugs/status-orphans-stall-stands-still.md).
-- An independent check, by a model, objected that an evacuation with `not_before` closes its hosts at once, and completes if they are empty (P62). No guest moves early. The planner and its tests rest on that closing, which keeps new guests off a host that is due to be emptied. It was left, and rolls.md now says so.
 - `ferry vm verify` of a guest on a silent host exits with 5.
 - By reading, a viewer's malformed dry run still gets 403, since nothing shows that it is a dry run. A list of jobs with `partial=true` has a silent cell's jobs as they were a moment ago, and names that cell. Neither was changed.

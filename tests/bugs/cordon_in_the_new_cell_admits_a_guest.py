@@ -9,7 +9,11 @@ Scene: the file gives r0h0 to cell1, and only cell1's leader has had its SIGHUP 
 Cause: Leaders::find takes the first answer that has the host, and a cell takes commands for a host that is `unreleased` (cell_leader.cc).
 """
 
-from two_cells_rig import *
+import signal
+import sys
+
+from fleet import main, until, within
+from two_cells_rig import CONTROL, all_hosts_heard, ask, give_to, reload, two_leaders
 
 
 def check():

@@ -8,7 +8,10 @@ Cause: only_guest_called (cli/commands/vms.cc) takes an empty list for proof, an
 
 import signal
 
-from promise_scenes import *
+import os
+
+from fleet import Fleet, main, until
+from promise_scenes import CONTROL, empty_the_store, runs_on, say
 
 
 def check():

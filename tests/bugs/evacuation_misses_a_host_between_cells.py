@@ -9,7 +9,10 @@ Cause: the old cell sets the host aside (hosts_away_, cell_leader.cc), and only 
 (note_changes_of_cell). Surveys, lists and questions about the host don't.
 """
 
-from two_cells_rig import *
+import signal
+
+from fleet import main, until
+from two_cells_rig import CONTROL, give_to, reload, runs_on, say, two_leaders
 
 
 def check():

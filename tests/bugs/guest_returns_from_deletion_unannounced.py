@@ -8,7 +8,11 @@ With `presumed` the guest is only presumed lost, and that too stays its last eve
 Cause: Reconciler::announce (core/fleet/status/reconciler.cc) tells only of a change of `life`, and a guest that is learned from a report has none.
 """
 
-from promise_scenes import *
+import signal
+import sys
+
+from fleet import Fleet, main, until, within
+from promise_scenes import CONTROL, must_ferry
 
 
 def check():

@@ -6,7 +6,10 @@ Cause: each controller stores its events in batches of its own (services/event_l
 of the other's, whose own events may still wait. EventLog::is_outdated orders only a move's events.
 """
 
-from two_cells_rig import *
+import time
+
+from fleet import main, until
+from two_cells_rig import CONTROL, ask, two_leaders
 
 
 def check():

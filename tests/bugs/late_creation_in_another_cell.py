@@ -6,7 +6,8 @@ With `control` the second host is r0h1, in the same cell, and the late request g
 Cause: each cell has its own fence (core/fleet/jobs/fence.cc), and a name belongs to no cell. Only the cell that creates a guest notes the request.
 """
 
-from two_cells_rig import *
+from fleet import main, within
+from two_cells_rig import CONTROL, connect, must_ferry, send, two_leaders
 
 
 def check():

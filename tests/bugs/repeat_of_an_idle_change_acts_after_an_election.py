@@ -7,7 +7,10 @@ With `control` the leader does not restart.
 Cause: CellLeader::poll (cell_leader.cc) writes receipts only along with a record, and answers at once if no record has changed.
 """
 
-from promise_scenes import *
+import time
+
+from fleet import Fleet, main, until, within
+from promise_scenes import CONTROL, all_hosts_heard, must_ferry
 
 
 def check():

@@ -6,7 +6,10 @@ So `ferry enrol` prints an empty table if its first answer was lost. With `contr
 Cause: api/enrol.cc lists the unknown domains afresh, and has a receipt only for each guest that it creates.
 """
 
-from libvirt_rig import *
+import sys
+
+from fleet import Fleet, sandbox, until
+from libvirt_rig import domain_xml, run
 
 
 def check():

@@ -1,6 +1,10 @@
 """What the reproducers about two cells with two leaders share."""
 
-from promise_scenes import *
+import http.client
+import json
+import ssl
+
+from fleet import API_PORT, Fleet, credentials, until
 
 
 def two_leaders(**shape):

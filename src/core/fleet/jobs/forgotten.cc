@@ -87,6 +87,11 @@ void recall_later_roll(Model& model, const Host& host) {
 void recall_closing(Model& model, const Host& host, uint64_t closed_at) {
   if (closed_at <= host.intent->closed_at) return;
   model.edit(host).closed_at = closed_at;
+  // The cordon on record may have been lifted since, and the host closed for another reason.
+  const std::string doubt = "; the store has lost a later order, so this may be out of date";
+  if (const Hold old = host.holds()[Hold::kOperator]; old.is_set && !old.reason.ends_with(doubt)) {
+    model.edit(host).holds.place(Hold::kOperator, old.stamp, old.reason + doubt);
+  }
   keep_closed(model, host, "it was cordoned or evacuated by an order that the store has lost");
 }
 

@@ -127,9 +127,9 @@ void Observer::absorb(const Host& host, const wire::MigrationReport& report) {
 
 // If its loss has been retracted, an orphan's move is in flight, and its guest goes on waiting.
 void Observer::absorb_orphan(const Host& host, const wire::MigrationReport& side) {
-  const Migration* move = find_migration(host, side.spec().id());
-  if (move && !move->status->ended() && move->destination == &host &&
-      side.role() == wire::DESTINATION && is_same_move(move->spec, side.spec())) {
+  const Migration* move = host.migrations->find(side.spec().id());
+  if (move && move->destination == &host && side.role() == wire::DESTINATION &&
+      is_same_move(move->spec, side.spec())) {
     note_figures(*move, side);
   }
 }
