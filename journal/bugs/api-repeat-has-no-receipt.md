@@ -8,7 +8,7 @@
 
 **Fix.** A receipt that no other write carries gets its own, and the answer waits for that. One cell keeps an enrolment's whole answer as a receipt.
 
-**What it does not cover.** If that cell loses its leader just then, the enrolment is answered all the same, and its repeat is carried out.
+**What it does not cover.** An answer with a refusal in it is not kept, since that may pass (`enrolment_keeps_a_passing_refusal`, from an independent check by a model). If that cell loses its leader just then, the enrolment is answered all the same, and its repeat is carried out.
 
 **Test.** `repeat_of_an_idle_change_acts_after_an_election` and `repeated_enrolment_takes_a_later_domain`.
 

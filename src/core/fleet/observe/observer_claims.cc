@@ -407,8 +407,9 @@ void Observer::recall_death(const Host& host, const wire::Past::End& end) {
 }
 
 void Observer::recall_loss(const Host& host, const wire::Past::End& end) {
-  // A host that has gone to another cell took its guests' records along.
-  if (observed(host).listed && !model_.vms().contains(end.vm())) introduce_dead(host, end);
+  // A host that has gone to another cell took its own record and its guests' along.
+  const bool is_ours = observed(host).listed || observed(host).in_store;
+  if (is_ours && !model_.vms().contains(end.vm())) introduce_dead(host, end);
   const Vm* vm = find(model_.vms(), end.vm());
   if (vm == nullptr) return;
   VmObserved& seen = observed(*vm);

@@ -388,22 +388,11 @@ Result<std::set<std::string>> held_elsewhere(store::Client& store, const CellId&
   return held;
 }
 
-Result<std::set<std::string>> untaken(store::Client& store, const CellId& cell,
+Result<std::set<std::string>> untaken(store::Client& store, const CellId& cell, const HostsFile& listed,
                                       std::set<std::string> hosts) {
-  const auto stays = stays_elsewhere(store, cell, hosts);
-  if (!stays) return fail(stays.error());
-  const std::string ours = store::keys::records(cell);
-  for (const auto& [name, its_stays] : *stays) {
-    const auto read = store.commit(
-        store::Transaction().read({ours + "host/" + name}).read({ours + kAway + name}));
-    if (!read) return fail(read.error());
-    if (read->entries.size() < 2) continue;
-    const auto has_taken_it = [&](const Stay& stay) {
-      return taken_at(stay.record, cell) == read->entries[0].written_at ||
-             stay.written_at > read->entries[1].written_at;
-    };
-    if (std::ranges::any_of(its_stays, has_taken_it)) hosts.erase(name);
-  }
+  const auto held = held_elsewhere(store, cell, listed, hosts);
+  if (!held) return fail(held.error());
+  std::erase_if(hosts, [&](const std::string& host) { return held->contains(host); });
   return hosts;
 }
 

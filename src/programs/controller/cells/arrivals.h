@@ -63,8 +63,8 @@ Result<bool> is_any_known_elsewhere(store::Client& store, const CellId& cell,
 Result<std::set<std::string>> held_elsewhere(store::Client& store, const CellId& cell,
                                              const HostsFile& listed,
                                              const std::set<std::string>& hosts);
-// Those of the hosts that this cell has released, and no other has taken over since.
-Result<std::set<std::string>> untaken(store::Client& store, const CellId& cell,
+// The rest of them.
+Result<std::set<std::string>> untaken(store::Client& store, const CellId& cell, const HostsFile& listed,
                                       std::set<std::string> hosts);
 Result<bool> is_any_released(store::Client& store, const std::vector<std::string>& awaited);
 

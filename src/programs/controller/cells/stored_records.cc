@@ -227,9 +227,7 @@ Result<SoundRecords> load_sound_records(store::Client& store, store::CellRecords
     guests_away.emplace(guest.spec().vm(), guest.host());
     guests_away.emplace(wire::name_of(guest.spec()), guest.host());
   }
-  std::set<std::string> given = away;
-  std::erase_if(given, [&](const std::string& host) { return held->contains(host); });
-  const auto homeless = untaken(store, cell, std::move(given));
+  const auto homeless = untaken(store, cell, listed, away);
   if (!homeless) return fail(homeless.error());
   std::map<std::string, std::string> racks;
   for (const std::string& host : *homeless) racks[host] = all.at("host/" + host).host().rack();
