@@ -5,7 +5,8 @@ With `control` the file has no slip.
 Cause: untaken() in cells/arrivals.cc waits for another cell to write its record of the host after the release. The host's own cell has no reason to.
 """
 
-from two_cells_rig import *
+from fleet import main, until, within
+from two_cells_rig import give_to, two_leaders
 
 
 def check():
@@ -24,7 +25,10 @@ def check():
         tell_cell1("cell1", "cell0")
     reload(fleet)
     if not within(20, lambda: fleet.call("GET", "/v1/vms")[0] == 200):
-        done = [fleet.ferry("--retry-for 2 " + line) for line in ("vms", "hosts", "evacuate r0h0 --dry-run", "status")]
+        done = [
+            fleet.ferry("--retry-for 2 " + line)
+            for line in ("vms", "hosts", "evacuate r0h0 --dry-run", "status")
+        ]
         say(*(f"{one.returncode} {one.text}" for one in done))
         return f"20 s after the slip was mended, `ferry vms` says: {done[0].text.strip()}"
 

@@ -169,7 +169,9 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
   void respond_if_done() {
     if (awaited_ > 0) return;
     // A refusal may pass, so the repeat of a page that has one is carried out.
-    const auto is_refused = [](const json::value& item) { return item.as_object().contains("error"); };
+    const auto is_refused = [](const json::value& item) {
+      return item.as_object().contains("error");
+    };
     const bool is_kept = !receipt().empty() && std::ranges::none_of(items_, is_refused);
     json::object page{{"items", std::move(items_)}};
     if (!next_.empty()) page["next"] = next_;

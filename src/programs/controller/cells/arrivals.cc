@@ -388,8 +388,8 @@ Result<std::set<std::string>> held_elsewhere(store::Client& store, const CellId&
   return held;
 }
 
-Result<std::set<std::string>> untaken(store::Client& store, const CellId& cell, const HostsFile& listed,
-                                      std::set<std::string> hosts) {
+Result<std::set<std::string>> untaken(store::Client& store, const CellId& cell,
+                                      const HostsFile& listed, std::set<std::string> hosts) {
   const auto held = held_elsewhere(store, cell, listed, hosts);
   if (!held) return fail(held.error());
   std::erase_if(hosts, [&](const std::string& host) { return held->contains(host); });

@@ -64,8 +64,8 @@ Result<std::set<std::string>> held_elsewhere(store::Client& store, const CellId&
                                              const HostsFile& listed,
                                              const std::set<std::string>& hosts);
 // The rest of them.
-Result<std::set<std::string>> untaken(store::Client& store, const CellId& cell, const HostsFile& listed,
-                                      std::set<std::string> hosts);
+Result<std::set<std::string>> untaken(store::Client& store, const CellId& cell,
+                                      const HostsFile& listed, std::set<std::string> hosts);
 Result<bool> is_any_released(store::Client& store, const std::vector<std::string>& awaited);
 
 // Erases the guest's moves in flight, and leaves a note that each is owed its after-move command.
