@@ -12,8 +12,10 @@ Cause: Leaders::find takes the first answer that has the host, and a cell takes 
 import signal
 import sys
 
+from admitted_rig import all_hosts_heard
 from fleet import main, until, within
-from two_cells_rig import CONTROL, all_hosts_heard, ask, give_to, reload, two_leaders
+from promise_scenes import CONTROL, reload
+from two_cells_rig import ask, give_to, two_leaders
 
 
 def check():

@@ -6,13 +6,12 @@ Cause: api/enrol.cc keeps the whole page as a receipt, with the rows whose creat
 
 import json
 import sys
-
 import time
 
 from fleet import sandbox, until
 from libvirt_rig import domain_xml, run
-from two_cells_rig import connect, two_leaders
 from promise_scenes import credentials, say
+from two_cells_rig import connect, two_leaders
 
 
 def post(link):

@@ -11,8 +11,10 @@ Cause: the old cell sets the host aside (hosts_away_, cell_leader.cc), and only 
 
 import signal
 
+from admitted_rig import runs_on
 from fleet import main, until
-from two_cells_rig import CONTROL, give_to, reload, runs_on, say, two_leaders
+from promise_scenes import CONTROL, reload, say
+from two_cells_rig import give_to, two_leaders
 
 
 def check():

@@ -9,7 +9,8 @@ of the other's, whose own events may still wait. EventLog::is_outdated orders on
 import time
 
 from fleet import main, until
-from two_cells_rig import CONTROL, ask, two_leaders
+from promise_scenes import CONTROL
+from two_cells_rig import ask, two_leaders
 
 
 def check():

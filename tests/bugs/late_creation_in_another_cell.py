@@ -7,7 +7,8 @@ Cause: each cell has its own fence (core/fleet/jobs/fence.cc), and a name belong
 """
 
 from fleet import main, within
-from two_cells_rig import CONTROL, connect, must_ferry, send, two_leaders
+from promise_scenes import CONTROL, must_ferry
+from two_cells_rig import connect, send, two_leaders
 
 
 def check():

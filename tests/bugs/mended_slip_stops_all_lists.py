@@ -5,7 +5,10 @@ With `control` the file has no slip.
 Cause: untaken() in cells/arrivals.cc waits for another cell to write its record of the host after the release. The host's own cell has no reason to.
 """
 
+import signal
+
 from fleet import main, until, within
+from promise_scenes import CONTROL, reload, say
 from two_cells_rig import give_to, two_leaders
 
 
