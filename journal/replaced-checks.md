@@ -492,3 +492,4 @@ These were accepted:
 ## A host is listed once
 *2027-01-09* Four scenes waited for the fleet's list to show a host in two cells, which [it no longer does](bugs/cells-host-between-cells.md). They now ask each cell for its own list, through `cells_with`. Their verdicts are unchanged.
 They are `cordon_is_lost_while_files_differ`, `cordon_is_lost_while_a_cell_is_merged`, `slip_in_one_file_loses_a_later_cordon` and `slip_in_hosts_file_brings_back_an_old_verdict`.
+An independent check, by a model, found that 13 scenes which wait for a host to be in one cell alone had so become weaker. They now use `cells_with` too. The recorder's `wrong_cell` still reads the fleet's list.

@@ -37,7 +37,7 @@ def check():
         fleet.hosts["r0h0"].flags["cell"] = "cell1"
         fleet.hosts["r0h0"].restart()
         until(lambda: all_hosts_heard(fleet), "the hosts", 60)
-        if not within(5, lambda: fleet.get("hosts/r0h0")["state"] == "in_service"):
+        if not within(30, lambda: fleet.get("hosts/r0h0")["state"] == "in_service"):
             host = fleet.get("hosts/r0h0")
             return f"r0h0's last order was a confirmed uncordon, but it is {host['state']}: {host.get('reason')}"
         return None

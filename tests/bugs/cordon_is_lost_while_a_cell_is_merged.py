@@ -36,7 +36,7 @@ def check():
     fleet.post("hosts/r0h0/cordon", reason="bad memory")
     fleet.controllers = everyone
     reload_controllers(fleet)
-    until(lambda: [one["cell"] for one in shown()] == ["cell1"], "r0h0 to be in cell1 alone", 60)
+    until(lambda: cells_with(fleet, "r0h0") == ["cell1"], "r0h0 to be in cell1 alone", 60)
     for name in ("r0h0", "r0h1"):
         fleet.hosts[name].flags["cell"] = "cell1"
         fleet.reboot(name)

@@ -20,7 +20,7 @@ def check():
     def give_to(cell):
         credentials.HOSTS_FILE.write_text(right.replace("r0h0 r0 cell0", f"r0h0 r0 {cell}"))
         reload_controllers(fleet)
-        until(lambda: [one["cell"] for one in shown()] == [cell], f"r0h0 to be in {cell} alone", 60)
+        until(lambda: cells_with(fleet, "r0h0") == [cell], f"r0h0 to be in {cell} alone", 60)
 
     def move_to(cell):
         give_to(cell)

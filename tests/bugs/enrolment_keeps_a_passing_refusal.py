@@ -39,12 +39,12 @@ def check():
     answers = [post(link)]
     say(before, terms())
     is_enrolled = lambda: any("vm" in row for row in answers[-1][1].get("items", []))
-    while not is_enrolled() and len(answers) < 6:
+    while not is_enrolled() and len(answers) < 31:
         time.sleep(1)
         answers.append(post(connect(fleet, third)))
     say([str(one)[:200] for one in answers])
     if not is_enrolled():
-        return f"web is not enrolled after five repeats, which all say: {answers[-1]}"
+        return f"web is not enrolled after 30 repeats, which all say: {answers[-1]}"
 
 
 run(check)

@@ -30,7 +30,7 @@ def check():
     reload_controllers(fleet)
     host.flags["cell"] = cell
     host.restart()
-    until(lambda: [one["cell"] for one in shown()] == [cell] and all_hosts_heard(fleet), cell, 60)
+    until(lambda: cells_with(fleet, "r0h0") == [cell] and all_hosts_heard(fleet), cell, 60)
     time.sleep(2)
     before = shown()[0]
     second = roll()

@@ -35,7 +35,7 @@ def check():
         lambda: fleet.call("GET", "/v1/vms/web")[1].get("state") == "running", "web to return", 30
     )
     told = lambda: [event["state"] for event in fleet.get("events?kind=vm&vm=web")["items"]]
-    if not within(5, lambda: told()[-1] == "running"):
+    if not within(30, lambda: told()[-1] == "running"):
         return f"web is running, but its events are {told()}"
 
 

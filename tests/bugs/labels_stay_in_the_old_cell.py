@@ -20,7 +20,7 @@ def check():
     fleet.start()
     fleet.boot("vm", "r0h0")
     right, host = credentials.HOSTS_FILE.read_text(), fleet.hosts["r0h0"]
-    cells = lambda: [one["cell"] for one in fleet.get("hosts")["items"] if one["id"] == "r0h0"]
+    cells = lambda: cells_with(fleet, "r0h0")
 
     def move_to(cell):
         cell = "cell0" if CONTROL else cell

@@ -26,7 +26,7 @@ def check():
         cell = "cell0" if CONTROL else cell
         credentials.HOSTS_FILE.write_text(right.replace("r0h0 r0 cell0", f"r0h0 r0 {cell}"))
         reload_controllers(fleet)
-        until(lambda: [one["cell"] for one in shown()] == [cell], f"r0h0 to be in {cell} alone", 60)
+        until(lambda: cells_with(fleet, "r0h0") == [cell], f"r0h0 to be in {cell} alone", 60)
         host.flags["cell"] = cell
 
     fleet.boot("vm", "r0h0")

@@ -11,7 +11,7 @@ Cause: only the old cell had the receipt.
 
 import sys
 
-from admitted_rig import CONTROL, all_hosts_heard, crash_agent
+from admitted_rig import CONTROL, all_hosts_heard, cells_with, crash_agent
 from fleet import Fleet, main, until
 from promise_scenes import reload
 
@@ -35,7 +35,7 @@ def check():
         credentials.HOSTS_FILE.write_text(listed.replace(f"{name} r0 cell0", f"{name} r0 {cell}"))
         fleet.hosts[name].flags["cell"] = cell
     reload(fleet)
-    cells = lambda: [one["cell"] for one in fleet.get("hosts")["items"] if one["id"] == "r0h0"]
+    cells = lambda: cells_with(fleet, "r0h0")
     until(lambda: cells() == [cell], f"r0h0 to be in {cell} alone", 60)
     if "merged" in sys.argv:
         crash_agent(fleet, "r0h1")

@@ -25,7 +25,7 @@ def check():
         until(lambda: not shown(), "r0h0 to be retired", 60)
     credentials.HOSTS_FILE.write_text(right.replace("r0h0 r0 cell0", "r0h0 r0 cell1"))
     reload_controllers(fleet)
-    until(lambda: [one["cell"] for one in shown()] == ["cell1"], "r0h0 to be in cell1", 60)
+    until(lambda: cells_with(fleet, "r0h0") == ["cell1"], "r0h0 to be in cell1", 60)
     host.flags["cell"] = "cell1"
     power_on()
     if not within(30, lambda: shown()[0]["reachable"]):

@@ -18,7 +18,7 @@ def check():
     fleet.start()
     fleet.boot("vm", "r0h0")
     right, is_moved = credentials.HOSTS_FILE.read_text(), "moved" in sys.argv
-    cells = lambda: [host["cell"] for host in fleet.get("hosts")["items"] if host["id"] == "r0h0"]
+    cells = lambda: cells_with(fleet, "r0h0")
 
     def give_to(cell, is_moved=is_moved):
         credentials.HOSTS_FILE.write_text(right.replace("r0h0 r0 cell0", f"r0h0 r0 {cell}"))

@@ -15,7 +15,7 @@ def check():
     fleet.start()
     fleet.boot("vm", "r0h0")
     right = credentials.HOSTS_FILE.read_text()
-    cells = lambda: [one["cell"] for one in fleet.get("hosts")["items"] if one["id"] == "r0h0"]
+    cells = lambda: cells_with(fleet, "r0h0")
     if CONTROL:
         fleet.fault("cut", "r0h0")
         time.sleep(5)

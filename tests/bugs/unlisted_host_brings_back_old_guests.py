@@ -16,7 +16,7 @@ def check():
     fleet.start()
     fleet.boot("vm", "r0h0")
     right, host = credentials.HOSTS_FILE.read_text(), fleet.hosts["r0h0"]
-    shown = lambda: [one["cell"] for one in fleet.get("hosts")["items"] if one["id"] == "r0h0"]
+    shown = lambda: cells_with(fleet, "r0h0")
     guests = lambda: [(one["id"], one["cell"], one["state"]) for one in fleet.get("vms")["items"]]
     if not CONTROL:
         credentials.HOSTS_FILE.write_text(right.replace("r0h0 r0 cell0", "r0h0 r0 cell1"))
