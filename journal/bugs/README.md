@@ -3,10 +3,9 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (19)
+## Open (18)
 | | |
 | --- | --- |
-| [repeat-misses-its-host](api-repeat-misses-its-host.md) | the repeat of an uncordon lifts a later cordon, if its host has changed its cell |
 | [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key starts a second job after its cell was merged |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
 | [deploy-metrics-need-no-token](deploy-metrics-need-no-token.md) | the ports for metrics answer anybody |
@@ -36,7 +35,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (691)
+## Fixed (703)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -144,9 +143,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-doctor-fails-beside-a-dead-controller](api-doctor-fails-beside-a-dead-controller.md) | with the example health command, one dead controller failed every patched host |
 | [api-empty-restriction-restricts-nothing](api-empty-restriction-restricts-nothing.md) | an empty destination or selector was taken for none |
 | [api-enrol-leaves-hosts-out](api-enrol-leaves-hosts-out.md) | `ferry enrol` exited with 0 though it could not see a host's domains |
+| [api-enrol-misses-a-new-domain](api-enrol-misses-a-new-domain.md) | `ferry enrol` exited with 0, and missed a domain that had just started |
 | [api-exit-4-after-a-change](api-exit-4-after-a-change.md) | `ferry` exited with 4, "nothing changed", from commands that had changed something |
 | [api-job-shows-a-mode-it-lacks](api-job-shows-a-mode-it-lacks.md) | a job that named no mode was shown as post-copy, and moved by hybrid |
 | [api-key-accepts-another-mode](api-key-accepts-another-mode.md) | a job's key was accepted for a request with another mode |
+| [api-late-creation-in-another-cell](api-late-creation-in-another-cell.md) | a delayed creation made a guest that had since been made in another cell, and deleted |
 | [api-list-hides-an-unheard-hosts-guests](api-list-hides-an-unheard-hosts-guests.md) | after a restore, lists lacked an unheard host's guests without a word |
 | [api-list-leaves-out-an-unheard-host](api-list-leaves-out-an-unheard-host.md) | `GET /v1/hosts?selector=` said nothing of a host whose labels were not known |
 | [api-list-shows-an-old-safe](api-list-shows-an-old-safe.md) | a list called a host safe to reboot that was already rebooting |
@@ -154,7 +155,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-older-leader-overlooks-a-uid](api-older-leader-overlooks-a-uid.md) | a leader of 0.4.0 overlooked the uid of a VM that was to start again |
 | [api-one-key-starts-two-jobs](api-one-key-starts-two-jobs.md) | two requests with one key both started |
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
+| [api-repeat-has-no-receipt](api-repeat-has-no-receipt.md) | the repeats of an enrolment, and of a change that had found nothing to do, were carried out |
 | [api-repeat-misses-its-guest](api-repeat-misses-its-guest.md) | the repeat of a change got 404 once its guest had gone, or changed a namesake |
+| [api-repeat-misses-its-host](api-repeat-misses-its-host.md) | the repeat of an uncordon lifted a later cordon, if its host had changed its cell |
 | [api-repeat-undoes-a-later-request](api-repeat-undoes-a-later-request.md) | a command whose answer was lost was carried out twice |
 | [api-selector-leaves-out-a-host](api-selector-leaves-out-a-host.md) | `ferry host cordon --selector` left out a host whose labels were not known, and exited with 0 |
 | [api-silent-source](api-silent-source.md) | a move's story said where its guest ran, though only its silent source could know |
@@ -169,6 +172,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-dropped-move-has-no-after-command](cells-dropped-move-has-no-after-command.md) | a restored move was dropped with no after-move command |
 | [cells-failed-patch-stays-behind](cells-failed-patch-stays-behind.md) | a host's failed patch was forgotten when it changed its cell |
 | [cells-forget-a-job-one-by-one](cells-forget-a-job-one-by-one.md) | an old job changed, or got 404, as its cells forgot it |
+| [cells-host-between-cells](cells-host-between-cells.md) | while the controllers read a new hosts file, a host was in no cell, or in two |
 | [cells-host-heard-before-its-record](cells-host-heard-before-its-record.md) | a host that changed its cell could be heard before its record was taken over |
 | [cells-merge-brings-back-a-deleted-guest](cells-merge-brings-back-a-deleted-guest.md) | a merge of cells brought back a deleted guest, as presumed lost |
 | [cells-merged-cell-leaves-half-a-write](cells-merged-cell-leaves-half-a-write.md) | a cell that was merged away could leave half of a decision to its heir |
@@ -184,9 +188,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-retired-host-is-not-released](cells-retired-host-is-not-released.md) | a retired host that was listed in another cell was never heeded there |
 | [cells-retried-failure-stays-behind](cells-retried-failure-stays-behind.md) | a retried host's failure was forgotten when it changed its cell |
 | [cells-second-restore-lists-a-guest-twice](cells-second-restore-lists-a-guest-twice.md) | after two restores and a change of cell, one guest is listed twice |
+| [cells-slip-shows-an-old-verdict](cells-slip-shows-an-old-verdict.md) | during a slip in one controller's hosts file, a running guest was also listed as lost |
 | [cells-slip-undoes-a-later-cordon](cells-slip-undoes-a-later-cordon.md) | after a slip in one controller's hosts file, the next election undid a later cordon or uncordon |
 | [cells-unlisted-host-returns](cells-unlisted-host-returns.md) | a host that was taken out of the hosts file was shown again by its first cell |
 | [cli-abort-says-too-late](cli-abort-says-too-late.md) | `ferry migration abort` said that the guest had been handed over, of a move that was aborted or lost |
+| [cli-deletion-denies-an-unheard-guest](cli-deletion-denies-an-unheard-guest.md) | `ferry vm delete` said that a running guest did not exist |
 | [cli-empty-flag](cli-empty-flag.md) | an empty flag lifted a restriction |
 | [cli-empty-list-of-hosts](cli-empty-list-of-hosts.md) | a list that named no host let a filter choose among all |
 | [cli-enrolment-that-worked-exits-with-1](cli-enrolment-that-worked-exits-with-1.md) | `ferry enrol` called an enrolled domain a failure while its host was silent |
@@ -248,6 +254,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [events-host-changes-unannounced-in-an-election](events-host-changes-unannounced-in-an-election.md) | no event said that a host had returned during an election |
 | [events-job-completes-too-soon](events-job-completes-too-soon.md) | a job was announced as completed when one of its cells was done |
 | [events-lack-a-confirmed-request](events-lack-a-confirmed-request.md) | one controller's events lacked what another had shown |
+| [events-last-event-is-stale](events-last-event-is-stale.md) | a running guest's last event said that it was deleted, and a cancelled job's that it was cancelling |
 | [events-moves-push-out-the-audit-trail](events-moves-push-out-the-audit-trail.md) | a large roll pushed out the entry of who began it, and fewer events were kept than asked |
 | [events-old-leader-has-the-last-word](events-old-leader-has-the-last-word.md) | a move's last event was `preparing`, after `aborted` |
 | [events-restore-keeps-a-concern-from-the-pager](events-restore-keeps-a-concern-from-the-pager.md) | a concern that a backup had as open was never paged again |
@@ -285,6 +292,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [hosts-reboot-forgets-a-cordon](hosts-reboot-forgets-a-cordon.md) | a host that rebooted while the store was down forgot its cordon |
 | [hosts-restore-forgets-a-cordon](hosts-restore-forgets-a-cordon.md) | a confirmed cordon was lost in a restore |
 | [hosts-restore-forgets-a-missed-word](hosts-restore-forgets-a-missed-word.md) | a cordon or a label that its host was away for went with the store |
+| [hosts-restore-shows-a-lifted-reason](hosts-restore-shows-a-lifted-reason.md) | after a restore, a cordoned host was shown with the reason of an earlier cordon |
 | [hosts-safe-in-mid-patch](hosts-safe-in-mid-patch.md) | a host was called safe to reboot while its patch command ran |
 | [hosts-safe-without-its-mark](hosts-safe-without-its-mark.md) | a host was called safe to reboot, and booted open |
 | [hosts-unknown-domain-is-safe](hosts-unknown-domain-is-safe.md) | a host that ran a domain unknown to Ferry was safe to reboot, and was patched first |
@@ -306,6 +314,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-crash-is-taken-for-a-reboot](jobs-crash-is-taken-for-a-reboot.md) | a host was opened before the reboot that its patch had arranged |
 | [jobs-dead-canary](jobs-dead-canary.md) | a roll went on after its patch had killed the canary |
 | [jobs-deleted-guest-is-back](jobs-deleted-guest-is-back.md) | a job says only "1 guest lost" after a guest that was deleted as lost has come back |
+| [jobs-dry-run-ignores-a-returned-host](jobs-dry-run-ignores-a-returned-host.md) | a dry run found no room on a host that had just come back |
 | [election-excuses-a-dead-canary](jobs-election-excuses-a-dead-canary.md) | a new leader took a dead canary to be off on purpose |
 | [jobs-election-forgets-a-freeze](jobs-election-forgets-a-freeze.md) | a patched host's freeze counted for nothing if the leader changed before it ended |
 | [jobs-election-loses-a-plan](jobs-election-loses-a-plan.md) | an election between the moves that make room left a job stuck, although its dry run fitted |
@@ -653,6 +662,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-new-leader-names-no-silence](status-new-leader-names-no-silence.md) | for a second after a restart nothing needed attention, beside a silent host |
 | [status-new-subject-unannounced](status-new-subject-unannounced.md) | a second lost guest was never paged if the first was deleted at that moment |
 | [status-old-narrowing-raises-a-concern-again](status-old-narrowing-raises-a-concern-again.md) | a move to a named host raised `spread_narrowed` |
+| [status-orphans-stall-stands-still](status-orphans-stall-stands-still.md) | the stall of a halted guest stood still once its loss was retracted |
 | [status-outage-never-cleared](status-outage-never-cleared.md) | a page about the store was never cleared if its controller restarted |
 | [status-patching-with-guests](status-patching-with-guests.md) | after a restore, a host with guests was listed as patching |
 | [status-pause-clears-a-silence](status-pause-clears-a-silence.md) | a silent host was announced as cleared when a move of its paused |
@@ -662,6 +672,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-restart-renews-a-grace](status-restart-renews-a-grace.md) | a critical concern was only a notice after a controller's restart |
 | [status-restore-doubts-a-loss](status-restore-doubts-a-loss.md) | after a restore, a proven loss is only presumed until every host is heard |
 | [status-restore-drops-a-label](status-restore-drops-a-label.md) | a restore took a confirmed label from a guest |
+| [status-restore-erases-a-gone-hosts-loss](status-restore-erases-a-gone-hosts-loss.md) | a restore erased a loss that the guest's own host could not tell of |
 | [status-restore-erases-a-leaving-guests-loss](status-restore-erases-a-leaving-guests-loss.md) | a restore erased the loss of a guest that had died while it moved |
 | [status-restore-erases-a-loss](status-restore-erases-a-loss.md) | a guest that had been shown as lost was gone after a restore |
 | [status-returning-controller-clears-a-loss](status-returning-controller-clears-a-loss.md) | a controller that had been cut off announced a loss as cleared |
