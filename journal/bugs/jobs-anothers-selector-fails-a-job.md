@@ -8,6 +8,6 @@
 
 **Fix.** A plan names its job. It decides nothing for another job that has more hosts to choose from. A rescue that has given up on a guest, and waits by its policy, lets a move have it.
 
-**Cost.** The second job waits until the first has ended.
+**Cost.** The second job waits until the first has ended. At first a move then waited for its guest's own host, which a roll was emptying, and that roll for the move. An independent check of the fix, by a model, found that. No job now waits for the host of one of its guests.
 
-**Test.** `job_gives_up_for_another_jobs_selector`, and `OtherJobs.OnesSelectorFailsNoOther`.
+**Test.** `job_gives_up_for_another_jobs_selector`, `move_and_roll_await_each_others_room`, and `OtherJobs.OnesSelectorFailsNoOther`.

@@ -77,6 +77,8 @@ bool awaits_another_roll(const Model& model, const Job& job) {
     return std::ranges::any_of(closed, [&](const Host* to) { return may_go_to(job, *vm, *to); });
   };
   const std::vector<const Vm*> waiting = waiting_guests(model, job);
+  // The host of one of them opens only once that guest has left.
+  for (const Vm* vm : waiting) std::erase(closed, &vm->host());
   if (std::ranges::any_of(waiting, may_use_one)) return true;
   // Other guests may go there instead, and leave their room to these.
   return chosen.empty() && std::ranges::any_of(model.hosts(), [&](const auto& entry) {
