@@ -51,7 +51,6 @@ These were read in the code, or seen in passing. None has been followed up, and 
 *2027-01-09*. None of these has a case in the suite.
 - `card_slows_after_a_fast_move` failed once under load. `ccd7bcb` may have cured it. It has since passed 10 runs of 10, at a load of 70 to 140.
 - An agent that goes back to 0.4.0 and forward again may keep stale residents, and report false deaths.
-- The simulator's grey seed 910000054 now ends in 720 s of its 950, but its moves still pause 18 times for silence with no fault. Only the simulated urgent lane tells of bytes in mid-frame, which may be why. The limit for a slow source is still 3 and not 1.5.
 - `card_slows_after_a_fast_move` failed once under load. `ccd7bcb` may have cured it.
 - A guest that hangs on an unpatched host may keep a roll of width one on that host for ever.
 - A guest has one record of stepping aside, so two jobs may each move it aside twice.

@@ -493,3 +493,13 @@ These were accepted:
 *2027-01-09* Four scenes waited for the fleet's list to show a host in two cells, which [it no longer does](bugs/cells-host-between-cells.md). They now ask each cell for its own list, through `cells_with`. Their verdicts are unchanged.
 They are `cordon_is_lost_while_files_differ`, `cordon_is_lost_while_a_cell_is_merged`, `slip_in_one_file_loses_a_later_cordon` and `slip_in_hosts_file_brings_back_an_old_verdict`.
 An independent check, by a model, found that 13 scenes which wait for a host to be in one cell alone had so become weaker. They now use `cells_with` too. The recorder's `wrong_cell` still reads the fleet's list.
+## The simulator's limit for a slow source, and its check of empty soaks
+Both replacements await an independent check.
+
+- **A slow source.** Its limit had been raised from 1.5 to 3 times one copy of the data. The ten seeds of that time no longer give the same runs, so 500 grey seeds were run, of which 103 had a slow source. Fifteen took over 1.5, and at most 2.46. All fifteen had guests that write. There were two causes, and both were the test's.
+  - The simulated bulk lanes did not tell of bytes in mid-frame, as the agent's do. So moves paused for silence, up to 28 times, and some were given up. In a grey run they now do, and none of the 103 paused. That was also the trouble of seed 910000054.
+  - Nine still took 1.52 to 1.93. Their guests write 10% of their accesses, one in every 9 to 30 ms, while a page takes 70 to 200 ms to send. A page that is written after its copy must cross again, in any pre-copy.
+
+  So the limit is 1.5 again, plus the time of one page for each page that the guests wrote. That is the old limit for guests that write nothing, and never more than 2.5.
+- **An empty soak** was allowed only while no guest waited. Jobs now have `--to-hosts` and guests have policies, so it is allowed while no waiting or moving guest may go to that host. In a run without those it demands the same.
+- Three in ten crashes of an agent now clear its digests, as the review above asked.

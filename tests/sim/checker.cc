@@ -83,7 +83,8 @@ void Checker::on_read(const Guest& guest, uint64_t page) {
 }
 
 void Checker::on_write(const Guest& guest, uint64_t page) {
-  vm_of(guest).memory[page] = guest.pages[page];
+  Contents& contents = vm_of(guest).memory[page] = guest.pages[page];
+  if (stage_.mix.grey) written_.insert(&contents);
 }
 
 void Checker::on_map(const Guest& guest, PageRange range) const {

@@ -71,6 +71,9 @@ class Checker {
   bool is_owner(const std::string& vm, Node node) const {
     return knows(vm) && vms_.at(vm).owner->node == node;
   }
+  // How many of their pages the guests have written since they were last forgotten.
+  size_t count_written_pages() const { return written_.size(); }
+  void forget_written_pages() { written_.clear(); }
   bool knows(const std::string& vm) const { return vms_.contains(vm); }
 
  private:
@@ -110,6 +113,7 @@ class Checker {
   std::map<std::string, std::set<Node>> unborn_;
   std::map<std::string, const migration::Record*> started_;
   std::set<std::string> finished_;
+  std::set<const Contents*> written_;  // in a grey run
   std::map<const Guest*, uint64_t> held_at_last_look_;
   bool faults_began_ = false;
   bool garbled_ = false;

@@ -1,6 +1,5 @@
 #include "tests/sim/conduct.h"
 
-#include "core/fleet/status/views.h"
 #include "tests/sim/world.h"
 
 namespace ferry::sim {
@@ -10,6 +9,12 @@ Conduct::Conduct(World& world) : world_(world) {
   api::Rules::Budget& budget = *rules_.add_budgets();
   budget.set_name("all");
   budget.set_max_moving(world.random.between(1, 2));
+}
+
+api::Rules Conduct::rules() const {
+  api::Rules rules = rules_;
+  for (const auto& policy : world_.placements.policies()) *rules.add_policies() = policy;
+  return rules;
 }
 
 void Conduct::on_new_leader(const fleet::Cell& leader) {
@@ -41,6 +46,9 @@ void Conduct::on_effects(const fleet::Cell& leader, const fleet::Effects& effect
     const std::optional<api::Job> job = leader.job(patch.job, {.limit = 0});
     demand(patch.step != fleet::Patch::Step::kPatch || (job && job->state() == api::Job::running),
            "halts", "{} is patched though {} is not running", patch.host.value, patch.job.value);
+    if (world_.checks_widths && !amnesia_ && patch.step == fleet::Patch::Step::kPatch) {
+      world_.widths.on_patch(*job, patch.host.value);
+    }
     if (amnesia_ || !job || !job->has_canary() || job->canary().state() == api::Canary::passed) {
       continue;
     }
@@ -68,29 +76,6 @@ void Conduct::on_commit() const {
 void Conduct::on_reboot_for_patch(const Machine& host) const {
   demand(amnesia_ || host.guests.empty(), "halts",
          "{} was given a guest while its patch command still ran", host.name);
-}
-
-void SoakCheck::operator()(const fleet::Model& model) {
-  const auto has_soaked_empty = [](const fleet::Host* host) {
-    return host->attempt().reached() == fleet::Attempt::kSoakedEmpty;
-  };
-  const bool has_looked = std::exchange(has_looked_, true);
-  const std::set<std::string> before = std::exchange(soaked_empty_, {});
-  const auto is_news = [&](const std::string& name) {
-    soaked_empty_.insert(name);
-    return has_looked && !before.contains(name);
-  };
-  for (const auto& [name, host] : model.hosts()) {
-    if (!has_soaked_empty(&host) || !is_news(name) || !host.status->job) continue;
-    const api::Job::Vms guests = fleet::view_of(model, *host.status->job).vms();
-    demand(guests.waiting() + guests.moving() == 0, "halts",
-           "{} passed its soak empty, though guests were waiting", name);
-  }
-  for (const auto& [id, job] : model.jobs()) {
-    if (!job.record->view().canary().soaked_empty() || !is_news(id) || !job.active()) continue;
-    demand(std::ranges::any_of(job.status->hosts, has_soaked_empty), "halts",
-           "the canary of {} passed empty, though no host has soaked", id);
-  }
 }
 
 }  // namespace ferry::sim

@@ -15,7 +15,7 @@ class Conduct {
   // Decides at random whether this run has a budget, which then covers every guest.
   explicit Conduct(World& world);
 
-  const api::Rules& rules() const { return rules_; }
+  api::Rules rules() const;  // with the policies
 
   // A job may have been resumed in an event that died with the last leader.
   void on_new_leader(const fleet::Cell& leader);
@@ -31,18 +31,6 @@ class Conduct {
   api::Rules rules_;
   std::set<std::string> paused_;  // jobs, by the events
   bool amnesia_ = false;
-};
-
-// Checks that one leader passes no host empty while it has guests to try it with. The API says only
-// that a roll rests on an empty host, which may become so long after that host's soak. So this
-// reads the leader's records after every input, and sees each soak in the step that ends it.
-class SoakCheck {
- public:
-  void operator()(const fleet::Model& model);
-
- private:
-  std::set<std::string> soaked_empty_;  // hosts and jobs, at the last look
-  bool has_looked_ = false;             // the first look shows what earlier leaders did
 };
 
 }  // namespace ferry::sim

@@ -87,9 +87,12 @@ void Controller::take_lease() {
   for (const auto& [key, record] : store.contents.records) records.push_back(record);
   world_.trace("c{} leads in term {}, from {} records", node, highest_term_, records.size());
 
-  const auto check = [check_soaks = SoakCheck()](const fleet::Model& model) mutable {
+  const auto check = [this, check_soaks = SoakCheck(world_),
+                      check_places = PlacementCheck(world_)](const fleet::Model& model) mutable {
     fleet::check_invariants(model);
+    world_.widths.on_look(model);
     check_soaks(model);
+    check_places(model);
   };
   // Its wall clock may be wrong by minutes, either way.
   const double unix_s = 1e9 + to_seconds(world_.scheduler.elapsed() + world_.random.up_to(600s));
@@ -106,10 +109,14 @@ void Controller::take_lease() {
     hosts.push_back({machine.name, machine.state.rack()});
   }
   cell_->set_hosts(hosts);
-  cell_->set_rules(world_.conduct.rules());
+  read_rules();
   world_.conduct.on_new_leader(*cell_);
   poll_due_ = false;
   tick();
+}
+
+void Controller::read_rules() {
+  if (cell_) cell_->set_rules(world_.conduct.rules());
 }
 
 void Controller::step_down(std::string_view reason) {

@@ -38,6 +38,7 @@ class Controller {
   // Null unless it leads in fact, and can answer.
   const fleet::Cell* leading_cell() const;
   void command(const api::Command& command);
+  void read_rules();
 
   const Node node;
   Process process;

@@ -308,6 +308,13 @@ void FaultInjector::crash_agent(Machine& host, Machine& /*other*/) { on_crash(ho
 void FaultInjector::on_crash(Machine& host) {
   if (!host.agent) return;
   host.kill_agent();
+  if (world_.random.percent(30)) {  // its keeper dies too
+    for (const auto& [key, guest] : host.guests) {
+      if (!std::exchange(guest->digest_words, {}).empty()) {
+        world_.reach("digests died with their agent");
+      }
+    }
+  }
   host.swap_disk(world_.random.one_of({Disk::kKept, Disk::kKept, Disk::kOld, Disk::kEmpty}));
   undo_after(a_while(), [&host] { host.start_agent(); });
 }

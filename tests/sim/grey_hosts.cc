@@ -111,7 +111,15 @@ void GreyHosts::slow_source() {
   const int64_t times = world_.random.one_of({10, 20});
   world_.trace("GREY {} is {} times slower", source_.name, times);
   world_.network.slow_down(source_.node, times);
-  const Outcome outcome = evacuate(in_mode(api::hybrid), 3 * times * time_on_sound_links());
+  world_.checker.forget_written_pages();
+  const Duration page_time = times * world_.mix.page_time;
+  const Duration one_copy = times * time_on_sound_links();
+  const Outcome outcome = evacuate(in_mode(api::hybrid), one_copy * 5 / 2);
+  // A page that is written after its copy must cross the link again.
+  const auto written = static_cast<int64_t>(world_.checker.count_written_pages());
+  demand(outcome.took <= one_copy * 3 / 2 + written * page_time, kCheck,
+         "the evacuation takes {:.2f} times as long as one copy, with {} pages written",
+         to_seconds(outcome.took) / to_seconds(one_copy), written);
   demand(outcome.called_slow == std::set{source_.name}, kCheck,
          "{} is slow, and [{}] are called so", source_.name, fmt::join(outcome.called_slow, ", "));
   demand(outcome.most_aborts_of_one_guest() <= 1, kCheck, "a guest bounces");

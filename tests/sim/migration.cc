@@ -157,7 +157,8 @@ void Migration::receive(LaneId lane, Socket& socket, Parcel& parcel) {
 }
 
 void Migration::listen(LaneId lane, Socket& socket) {
-  if (lane.index == migration::kUrgentLane) {
+  // The agent hears every lane's bytes. Only a grey link makes a bulk frame last for seconds.
+  if (lane.index == migration::kUrgentLane || world_.mix.grey) {
     socket.on_bytes = [this, lane] { step([&](Time now) { side().on_bytes(lane, now); }); };
   }
   socket.on_packet = [this, lane, &socket](Packet& packet) {

@@ -28,7 +28,8 @@ void Operator::tick() {
   if (cell == nullptr) return;
   follow_runbook(*cell);
   if (world_.storming()) {
-    if (cell->jobs(kActive).empty() || world_.random.percent(5)) submit_some_job(*cell);
+    if (cell->jobs(kActive).empty() || world_.random.percent(world_.mix.busy ? 25 : 5))
+      submit_some_job(*cell);
     if (world_.random.percent(meddle_percent_)) meddle(*cell);
   }
   // Look the leader up only now, since any command may have deposed it.
@@ -182,13 +183,16 @@ void Operator::submit_some_job(const fleet::Cell& cell) {
     request.set_fill(random.percent(50));
     request.set_over_fallback(random.percent(20));
   }
+  if (world_.mix.policies && request.destination().empty() && random.percent(30)) {
+    request.set_destination_selector(world_.placements.draw_selector());
+  }
   request.set_whole_handover_ms(random.one_of({0, 0, 5, 100, 2000}));
   if (request.kind() == request.rolling) {
     request.set_max_hosts_down(random.below(3));
     if (random.percent(50)) request.set_patch_level("new");
     if (random.percent(50)) {
       request.set_canary_hosts(1);
-      request.set_soak_s(random.below(3));
+      request.set_soak_s(random.one_of({0, 1, 1, 2, 4}));
       request.set_max_failed_hosts(random.below(2));
       request.set_patch_deadline_s(random.between(3, 60));
     } else {

@@ -2,7 +2,7 @@
 
 namespace ferry::sim {
 
-Mix::Mix(Random& random, uint64_t intruder_percent, bool is_grey)
+Mix::Mix(Random& random, uint64_t intruder_percent, bool is_grey, bool may_have_policies)
     : hosts(random.between(2, 5)),
       guests(random.between(1, 4)),
       controllers(random.between(1, 3)),
@@ -33,6 +33,14 @@ Mix::Mix(Random& random, uint64_t intruder_percent, bool is_grey)
     store_latency = random.scale(200us, 10ms);
     write_percent = random.one_of({0, 10});
     storm = 0s;
+  }
+  if (!is_grey) {
+    policies = random.percent(25) && may_have_policies;
+    busy = random.percent(25);
+  }
+  if (!roomy && random.percent(60)) {
+    guests = 6;  // so that some must step aside
+    hosts = std::max<size_t>(hosts, 3);
   }
   if (bad_firmware) {
     hosts = std::max<size_t>(hosts, 4);

@@ -12,7 +12,7 @@ namespace ferry::sim {
 
 // The conditions of one run, apart from its faults.
 struct Mix {
-  Mix(Random& random, uint64_t intruder_percent, bool is_grey);
+  Mix(Random& random, uint64_t intruder_percent, bool is_grey, bool may_have_policies);
 
   size_t hosts;
   size_t guests;
@@ -34,7 +34,9 @@ struct Mix {
   bool intruder;
   // The storm is long, most jobs are rolls of the whole fleet, and what they flash is bad.
   bool bad_firmware;
-  bool grey = false;  // there is no storm, but a grey host (grey_hosts.h)
+  bool policies = false;  // some guests have one, and some jobs have `--to-hosts`
+  bool busy = false;      // jobs overlap more often
+  bool grey = false;      // there is no storm, but a grey host (grey_hosts.h)
   bool insider =
       false;  // the intruder knows every guest's id, so it can speak before the true host
 };
@@ -45,6 +47,9 @@ struct Setup {
   uint64_t intruder_percent = 10;  // of the runs
   bool restores = false;  // a store that goes back gets a new id, as one from a backup does
   bool grey = false;
+  // Draws policies and selectors, and checks each roll's width. It is off because two bugs that it
+  // finds are open (journal/simulator-campaigns.md). Turn it on for good once they are fixed.
+  bool policies = false;
 };
 
 // Thrown when a check fails. It ends the run.
@@ -57,9 +62,10 @@ struct Violation {
 struct Stage {
   Stage(uint64_t seed, Setup setup)
       : random(seed),
-        mix(random, setup.intruder_percent, setup.grey),
+        mix(random, setup.intruder_percent, setup.grey, setup.policies),
         tracing(setup.tracing),
         restores(setup.restores),
+        checks_widths(setup.policies),
         forwarding(seed % 3 == 0) {}
 
   void reach(Path path) {
@@ -78,6 +84,7 @@ struct Stage {
   const Mix mix;
   const bool tracing;
   const bool restores;
+  const bool checks_widths;
   const bool forwarding;  // agents forward each other's lanes
   Scheduler scheduler;
   PathCounts paths{};

@@ -103,6 +103,8 @@ std::string World::unsettled(const fleet::Cell& leader) const {
 
 // One more evacuation shows that no guest has settled in a state from which it can never move.
 void World::demand_last_job() {
+  placements.drop_policies();
+  for (Controller& controller : controllers) controller.read_rules();
   await("back in service",
         [this](const fleet::Cell&) { return person.reopen_hosts() ? "" : "a host stays out"; });
   const std::string id = person.order_last_job();
@@ -141,6 +143,11 @@ void World::run() {
   mix.grey ? grey_hosts_.emplace(*this).run() : run_storm();
 
   trace("CALM");
+  // A notice runs by the clock of the leader that gave it, which may have been far ahead.
+  scheduler.after(60s, [this] {
+    placements.drop_notices();
+    for (Controller& controller : controllers) controller.read_rules();
+  });
   await("nothing stranded", [this](const fleet::Cell& leader) { return unsettled(leader); });
   trace("REST");
   demand_last_job();

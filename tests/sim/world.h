@@ -7,6 +7,8 @@
 #include "tests/sim/liar.h"
 #include "tests/sim/operator.h"
 #include "tests/sim/patch_command.h"
+#include "tests/sim/placements.h"
+#include "tests/sim/soaks.h"
 #include "tests/sim/trials.h"
 
 namespace ferry::sim {
@@ -36,6 +38,8 @@ struct World : Stage {
   std::deque<Machine> machines;
   std::deque<Controller> controllers;
   Conduct conduct{*this};
+  Placements placements{*this};
+  Widths widths{*this};
   Trials trials{*this};
   FaultInjector fault_injector{*this};
   Liar liar{*this};
