@@ -46,3 +46,16 @@ goes on serving the image. So it rejects a retraction that is true.
 But for 670640956 and the checker's errors, each failure was a bug, and has a fix and a unit test.
 Seed 2486498 took [another design](what-lost-means.md).
 Fresh seeds were still finding about one bug in a million on the last day, so there are probably more.
+
+## The rules of rolls and placement
+The checker gained rules for soaks, widths, a move's rules and "fits nowhere", and the runs gained policies, selectors, crowded cells and more jobs at once.
+The first 33,000 seeds found [three](bugs/jobs-anothers-selector-fails-a-job.md) [bugs](bugs/rolls-roll-and-move-await-a-canary.md) [in Ferry](bugs/rolls-left-out-canary-frees-its-place.md), and three errors in the new rules.
+
+| seeds, all with policies and widths | objections |
+| --- | --- |
+| 60,000, and 15,000 with `--restores` | one, to a width: [a host that was called dead](bugs/rolls-host-called-dead-keeps-its-turn.md) |
+| 3,000 grey | none |
+| 37,000, and 15,000 with `--restores`, with that fix and a draft of the next fixes of rolls | two to a width, and [one hang](bugs/rolls-move-keeps-an-empty-canary-soaking.md) |
+
+In both of the last two widths, an operator retried a failed host while it was silent or off. It was patched again while another of its kind was unproven, since such a retry takes no canary's place.
+Those two bugs are open, so policies, selectors and the rule for widths need `--policies`.

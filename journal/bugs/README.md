@@ -4,6 +4,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
 ## Open (18)
+## Open (19)
+## Open (17)
 | | |
 | --- | --- |
 | [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key starts a second job after its cell was merged |
@@ -21,6 +23,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
 | [rolls-hung-and-vetoed-guests-stop-a-roll](rolls-hung-and-vetoed-guests-stop-a-roll.md) | a host with a hung guest and a vetoed one keeps a roll of width one from all other hosts |
+| [move-keeps-an-empty-canary-soaking](rolls-move-keeps-an-empty-canary-soaking.md) | a roll and a move wait for each other while the canary soaks empty |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `Places.AHostThatIsCalledDeadAsItsTurnComesAwaitsAnother`, and the simulator's check "one canary". It has not been shown on real processes.
+**Test.** `Places.AHostThatIsCalledDeadAsItsTurnComesAwaitsAnother`, and the simulator's check "one canary", with `--policies`. It has not been shown on real processes.

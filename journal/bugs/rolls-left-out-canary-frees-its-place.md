@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The simulator's check "one canary". It has not been shown on real processes, where it takes a lying host.
+**Test.** The simulator's check "one canary", with `--policies`. It has not been shown on real processes, where it takes a lying host.

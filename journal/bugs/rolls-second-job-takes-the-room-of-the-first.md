@@ -10,8 +10,8 @@
 
 **What is left.**
 - A larger cell has none of this, since several rehearsals for each step or request would hold up its leader. There a lone job looks for a way on only once it is stuck.
-- About 7 of 1,700 random pairs still fail, with "fit nowhere": seeds 718, 720, 1402, 1887, 2027, 2074 and 2587 of `FullCells.TwoJobsDoSoTogether`, which runs the first 100. They were not traced to the end. The search is greedy, and a dry run's course is not kept for its job.
+- 7 of about 1,800 random pairs still fail, with "fit nowhere": seeds 718, 720, 1402, 1887, 2027, 2074 and 2587 of `FullCells.TwoJobsDoSoTogether`, which runs the first 100. They were not traced to the end. The search is greedy, and a dry run's course is not kept for its job.
 
 **Cost.** Jobs that follow their courses don't overlap, so a roll may wait for the whole of another. A step costs up to two rehearsals for each job.
 
-**Test.** `second_job_takes_the_room_of_the_first`, whose form `large` is expected to fail, and `FullCells.TwoJobsDoSoTogether`. A lone job with no fault completed on real processes in all of 706 fresh random cells before this change.
+**Test.** `second_job_takes_the_room_of_the_first`, whose form `large` is expected to fail, and `FullCells.TwoJobsDoSoTogether`. A lone job with no fault completed on real processes in all of 706 fresh random cells before this change, and in all of 86 after it.
