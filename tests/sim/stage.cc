@@ -36,7 +36,7 @@ Mix::Mix(Random& random, uint64_t intruder_percent, bool is_grey, bool may_have_
   }
   if (!is_grey) {
     policies = random.percent(25) && may_have_policies;
-    busy = random.percent(25);
+    busy = random.percent(25) && may_have_policies;
   }
   if (!roomy && random.percent(60)) {
     guests = 6;  // so that some must step aside
