@@ -3,9 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (18)
 ## Open (19)
-## Open (17)
 | | |
 | --- | --- |
 | [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key starts a second job after its cell was merged |
