@@ -1,7 +1,7 @@
 """`virsh migrate` takes a VM away while its agent is down, and that host then reboots. Ferry calls the VM lost, though it runs.
 
 With `enrolled` the domain was enrolled on its own host, and waited for its next start. With `namesake` it is not migrated,
-and the other host runs another domain of that name, so it must be called lost.
+and the other host runs another domain of that name, so it must be called lost. So must it with `booted`, where that has its UUID too.
 Cause: the leader went only by the last report of the VM's own host.
 """
 
@@ -13,8 +13,8 @@ from fleet import Fleet, sandbox, until, within
 from libvirt_rig import domain_xml, run
 
 
-def start_plain(host):
-    (xml := sandbox.ROOT / "db.xml").write_text(domain_xml("db", 32, 1))
+def start_plain(host, more=""):
+    (xml := sandbox.ROOT / "db.xml").write_text(domain_xml("db", 32, 1, more=more))
     assert host.libvirt.virsh("define", xml) == host.libvirt.virsh("start", "db") == ""
 
 
@@ -43,16 +43,18 @@ def check():
     until(lambda: here.ask().get("census", {}).get("identities"), "its host to list it", 60)
     assert fleet.ferry("host cordon r0h0").returncode == 0  # this waits for a later report
     start_agent = here.crash()
-    start_plain(there) if "namesake" in sys.argv else migrate(here, there)
-    until(lambda: fleet.get("hosts/r0h1").get("unknown_domains"), "r0h1 to list it", 60)
+    uuid = f"<uuid>{here.libvirt.virsh('domuuid', 'db')}</uuid>" if "booted" in sys.argv else ""
+    dies = "namesake" in sys.argv or "booted" in sys.argv
+    start_plain(there, uuid) if dies else migrate(here, there)
+    listed = lambda: there.ask().get("census", {}).get("domains", [])
+    until(lambda: any(dies or each.get("has_migrated_in") for each in listed()), "its census", 60)
+    assert fleet.ferry("host cordon r0h1").returncode == 0  # likewise
     fleet.reboot("r0h0")
     start_agent()
     until(lambda: fleet.get("hosts/r0h0")["reachable"], "r0h0 to return", 60)
     until(lambda: state() in ("lost", "presumed_lost"), "a verdict", 60)
     assert there.libvirt.domains() == {"db": "running"}
-    if bool(within(60 if "namesake" in sys.argv else 3, lambda: state() == "lost")) != (
-        "namesake" in sys.argv
-    ):
+    if bool(within(60 if dies else 3, lambda: state() == "lost")) != dies:
         return f"db is called {state()}: {fleet.get('vms/db')['reason']}"
 
 

@@ -30,6 +30,13 @@ std::string outline_of(const std::string& xml) {
   return outline->SerializeAsString();
 }
 
+bool runs_since_a_migration(const libvirt::Handle& domain) {
+  int state = 0;
+  int reason = 0;
+  return ::virDomainGetState(domain.get(), &state, &reason, 0) == 0 &&
+         state == VIR_DOMAIN_RUNNING && reason == VIR_DOMAIN_RUNNING_MIGRATED;
+}
+
 Result<> add_identities(const libvirt::Connection& connection, wire::Census& census) {
   const Result<std::vector<libvirt::Handle>> domains = libvirt::list(connection.get());
   if (!domains) return fail(domains.error());
@@ -74,6 +81,7 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
         (select_one(xml, "domain/devices/emulator").ends_with("/ferry-emulator") &&
          !own_ram::is_used_despite_emulator(host, entry.name())) ||
         std::ranges::count(leaving, entry.name()) > 0);
+    entry.set_has_migrated_in(!entry.under_ferry() && runs_since_a_migration(domain));
     outlines.push_back(entry.under_ferry() ? "" : outline_of(*text));
     pins.push_back(wire::read_pins(xml.child("domain")).value_or(wire::Pins()));
   }

@@ -243,12 +243,15 @@ TEST_F(RealVms, OneWhoseDomainRunsElsewhereAsItsHostDiesIsOnlyPresumedLost) {
     domain.set_name(name);
     domain.set_uuid(uuid);
   };
-  for (const char* name : {"web", "db"}) {
+  for (const char* name : {"web", "db", "booted"}) {
     rig.create(name, "r0h0", 512, kMachine);
     identify("r0h0", name, name);
-    rig.hosts["r0h1"].self.mutable_census()->add_domains()->set_name(name);
+    wire::Census::Domain& domain = *rig.hosts["r0h1"].self.mutable_census()->add_domains();
+    domain.set_name(name);
+    domain.set_has_migrated_in(domain.name() != "booted");
   }
   identify("r0h1", "web", "web");
+  identify("r0h1", "booted", "booted");
   identify("r0h1", "db", "a namesake's");
   rig.run(2s);
   rig.hosts.power_off(rig.hosts["r0h0"]);
@@ -258,6 +261,7 @@ TEST_F(RealVms, OneWhoseDomainRunsElsewhereAsItsHostDiesIsOnlyPresumedLost) {
     rig.run(10s);
     EXPECT_EQ(rig.vm("web").state(), api::Vm::presumed_lost);
     EXPECT_EQ(rig.vm("db").state(), api::Vm::lost);
+    EXPECT_EQ(rig.vm("booted").state(), api::Vm::lost);
     rig.elect();
   }
 }
