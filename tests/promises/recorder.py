@@ -1633,7 +1633,8 @@ class Recorder:
                 time.sleep(1)
                 shown = lambda: [
                     (one["cell"], one["reachable"] or cell != own)
-                    for one in self.fleet.get("hosts")["items"]
+                    for each in (own, *others)  # the fleet's list would show it only once
+                    for one in self.fleet.get(f"hosts?cell={each}")["items"]
                     if one["id"] == host
                 ]
                 assert within(45, lambda: shown() == [(cell, True)]), (host, cell, shown())
