@@ -6,7 +6,7 @@
 - A model guest once ended on its source in a pre-copy, before any fault, on a machine at a load of 700 whose process ids wrapped about every minute. It wrote nothing, the kernel killed nothing for memory, and its agent logged no order or damage. Its record shows that it had finished its last access, and its sandbox refuses calls without killing. So a signal from outside is likely, but not proven. One rig could kill another test's guest by a stale id, and no longer can. The agent now names the signal in the reason for a death.
 - A cell that waits for a silent libvirt should now [pass its turn](bugs/rolls-silent-rack-stops-later-cells.md). That was not run.
 - A run that reboots its host, arranges a second reboot and exits would be caught if every run had to print that no reboot is pending. We chose to keep 0.3's rebooting commands working.
-- A bricked host is set aside, and not blamed on its patch, inside a true outage of its rack, or by a new leader if all its neighbours were long silent. The roll halts either way.
+- A new leader may set a bricked host aside, and not blame its patch, if all its neighbours were long silent.
 - An enrolled VM with `<numatune placement='auto'>` is bound only from its first move on.
 - A destination of 0.3 with QEMU 10.0 should refuse a VM with several cores that comes from 0.4 with QEMU 7.2, until its agent is upgraded.
 - If every cell of a job is back under 0.3 when it ends, a part that had ended under 0.4 is announced only as `part_*`. Going back during a posted outage of the store loses its `cleared`.

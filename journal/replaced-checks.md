@@ -503,3 +503,6 @@ Both replacements await an independent check.
   So the limit is 1.5 again, plus the time of one page for each page that the guests wrote. That is the old limit for guests that write nothing, and never more than 2.5.
 - **An empty soak** was allowed only while no guest waited. Jobs now have `--to-hosts` and guests have policies, so it is allowed while no waiting or moving guest may go to that host. In a run without those it demands the same.
 - Three in ten crashes of an agent now clear its digests, as the review above asked.
+## One kind of hardware at a time
+`Rolls.EachKindOfHardwareHasItsOwnCanaryAndWidensOnlyOnProvenHosts` expected two kinds' canaries at once, which [breaks P70](bugs/rolls-each-kind-has-a-canary-at-once.md).
+It has the same fleet and times, and now expects exactly 1, 4 and 11 patched hosts, where it expected 2 and 6. This has yet to be checked independently.

@@ -12,12 +12,12 @@ That list's Q1 to Q103 were not in the project, and are now [details.md](../test
 | | **Weakened** | |
 | 1 | P68 excuses a rack's silence | Stands, since a roll must not halt for a switch. |
 | 2 | P69 did not count a guest that the roll never touched | [Fixed](bugs/jobs-roll-does-not-count-a-death.md). |
-| 3 | P84: firmware that silences its rack reached two racks | [Fixed](bugs/rolls-firmware-that-silences-a-rack-reaches-two.md) for a canary. Open under Q89 for firmware that does so only after its canary has passed. |
+| 3 | P84: firmware that silences its rack reached two racks | [Fixed](bugs/rolls-firmware-that-silences-a-rack-reaches-two.md) for a canary. Firmware that does so only after its canary has passed [reaches no further rack](bugs/rolls-late-firmware-silences-more-racks.md) once two are silent. Those that had it by then can be more than the two of Q89, and no roll can prevent that. |
 | 4 | P85 excuses a veto, and a rack that stays silent | Stands. A veto comes before the patch. A silent canary proves nothing, and a roll does not end without its silent hosts. |
 | 5 | P128: one member's word was taken | [Fixed](bugs/store-one-members-word.md). |
 | 6 | P60, P88: a roll completed with a dead guest | Fixed, as 2. |
 | 7 | A silent rack that is all patched halts a roll after an hour, and not five minutes | Not restored. The roll is held throughout, so the patch reaches no more hosts or guests, and a halt for a switch would need an operator. Q88 promises the hour. |
-| 8 | A very slow source hid slow firmware | [Fixed](bugs/jobs-slow-source-hides-firmware.md) under one leader. Open if the leader changes in the soak, or no other source has a guest that fits. |
+| 8 | A very slow source hid slow firmware | [Fixed](bugs/jobs-slow-source-hides-firmware.md) and [across elections](bugs/rolls-hidden-speed-passes-slow-firmware.md). Open if no host has room for a test. The roll then does not widen. |
 | 9 | The store trusts its machines' memory | One member's memory decides no answer, as 5. The same damage in two members' memory still does. |
 | 10 | P92: an enrolled VM died with its old QEMU | [Fixed](bugs/libvirt-enrolled-vm-dies-with-its-old-qemu.md), [twice](bugs/libvirt-ram-keeper-ends-too-soon.md). |
 | 11 | P3: an equal digest counts as an equal page | P3 stands. The digest has 128 bits and a key that no guest knows. [The promise's page](../docs/internals/promises.md) says so. |
@@ -46,9 +46,9 @@ That list's Q1 to Q103 were not in the project, and are now [details.md](../test
 | 14 | P139 holds only for a checked member | P139 holds for every disk that 0.4 or later wrote. An unchecked member may have damage that 0.3 took in, and P128 then guards the answers. |
 | 15 | P139 in a container with no seccomp filter | [Fixed](bugs/store-no-keeper.md): the member refuses to start. |
 | 16 | P119 after a controller's reboot | Fixed, as 19 above. |
-| 17 | P84: a hold for another roll's host never becomes a halt | Open. The roll starts nothing, and is a concern, but it neither goes on nor halts. |
-| 18 | A flapping switch halts a roll if its rack is all patched | [Open](bugs/rolls-flapping-rack-loses-its-witness.md). |
-| 19 | P70 against a canary for each kind, and an empty soak | An empty canary no longer lets a roll widen, unless no guest may ever go to that kind. Open for several kinds: their canaries carry guests at once, so P70 holds only for each kind. |
+| 17 | P84: a hold for another roll's host never becomes a halt | [Fixed](bugs/rolls-hold-for-a-pilot-never-ends.md). |
+| 18 | A flapping switch halts a roll if its rack is all patched | [Fixed](bugs/rolls-faulty-switch-halts-a-roll-later.md) if that switch failed once while the rack had an unpatched host. If not, it looks just like bad firmware, and Q88 promises the halt. |
+| 19 | P70 against a canary for each kind, and an empty soak | An empty canary no longer lets a roll widen, unless no guest may ever go to that kind. The kinds are [tried one after another](bugs/rolls-each-kind-has-a-canary-at-once.md). |
 | 20 | P143: a sparse guest's later pages | [Fixed](bugs/memory-moved-guest-grows-and-kills-a-resident.md) against other guests. [Open](bugs/memory-other-program-takes-a-sparse-guests-room.md) against other programs. |
 | 21 | Shared pins arrived on a dedicated CPU | [Fixed](bugs/libvirt-shared-pins.md). Open for the CPUs of a domain outside Ferry. |
 | 22 | "You can go back" | The package refuses where 0.3 would harm a guest. Sentence mended. |

@@ -4,6 +4,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
 ## Open (19)
+## Open (15)
 | | |
 | --- | --- |
 | [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key starts a second job after its cell was merged |
@@ -37,6 +38,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (703)
+## Fixed (691)
+## Fixed (687)
+## Fixed (677)
+## Fixed (673)
+## Fixed (669)
+## Fixed (675)
+## Fixed (684)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -570,6 +578,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-bad-patch-is-cleared-without-proof](rolls-bad-patch-is-cleared-without-proof.md) | a bad or untried patch was trusted again with no new evidence |
 | [rolls-booked-move-restarts-a-notice](rolls-booked-move-restarts-a-notice.md) | each hold of a roll started a guest's notice again |
 | [rolls-busy-cell-loses-its-course](rolls-busy-cell-loses-its-course.md) | a job that had passed its rehearsal failed half way in a busy cell |
+| [rolls-canary-cancelled-under-0-4](rolls-canary-cancelled-under-0-4.md) | the canary of a roll that was cancelled under 0.4 got `never_canary` guests |
 | [rolls-canary-is-discarded-as-its-guest-arrives](rolls-canary-is-discarded-as-its-guest-arrives.md) | a late report cost a canary its soak |
 | [rolls-canary-is-proven-by-a-suspended-vm](rolls-canary-is-proven-by-a-suspended-vm.md) | a VM that executed nothing proved a canary |
 | [rolls-canary-of-one-kind-loses-its-place](rolls-canary-of-one-kind-loses-its-place.md) | a second canary was patched if the hosts had kinds of hardware |
@@ -577,10 +586,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-cells-await-a-canary-for-ever](rolls-cells-await-a-canary-for-ever.md) | a cell waited for a canary that no other cell would ever pass |
 | [rolls-changed-ceiling-is-exceeded](rolls-changed-ceiling-is-exceeded.md) | a patch began above a ceiling that had been lowered |
 | [rolls-dry-run-fits-a-job-that-cannot-finish](rolls-dry-run-fits-a-job-that-cannot-finish.md) | a dry run fitted a job that then moved nothing |
+| [rolls-each-kind-has-a-canary-at-once](rolls-each-kind-has-a-canary-at-once.md) | each kind of hardware had its canary at the same time |
 | [rolls-election-fails-a-host-of-a-silent-rack](rolls-election-fails-a-host-of-a-silent-rack.md) | a new leader failed a host that was away with its whole rack |
 | [rolls-election-forgets-a-hosts-speed](rolls-election-forgets-a-hosts-speed.md) | a slow canary passed after an election |
 | [rolls-election-shortens-the-longest-patch](rolls-election-shortens-the-longest-patch.md) | a roll began a patch that could not end in its window |
 | [rolls-failed-roll-clears-its-canary](rolls-failed-roll-clears-its-canary.md) | the end of a failed roll made its untried canary an ordinary host |
+| [rolls-faulty-switch-halts-a-roll-later](rolls-faulty-switch-halts-a-roll-later.md) | a roll halted for a switch that it had seen fail without the patch |
 | [rolls-finished-cell-is-not-watched](rolls-finished-cell-is-not-watched.md) | a cell that had ended its part saw no harm while the job ran on |
 | [rolls-firmware-that-silences-a-rack-reaches-two](rolls-firmware-that-silences-a-rack-reaches-two.md) | firmware that cut off its rack was given to a second rack |
 | [rolls-first-patch-outlasts-the-window](rolls-first-patch-outlasts-the-window.md) | a roll began its first patch just before its window closed |
@@ -593,11 +604,16 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-harm-holds-only-some-rolls](rolls-harm-holds-only-some-rolls.md) | a roll flashed on although its patch had done harm elsewhere |
 | [rolls-hidden-speed-passes-slow-firmware](rolls-hidden-speed-passes-slow-firmware.md) | slow firmware passed if nobody had timed its host |
 | [host-called-dead-keeps-its-turn](rolls-host-called-dead-keeps-its-turn.md) | a roll patched a second canary when a host came back from the dead |
+| [rolls-hold-for-a-pilot-never-ends](rolls-hold-for-a-pilot-never-ends.md) | a hold for another roll's host never became a halt |
+| [rolls-host-changes-cell](rolls-host-changes-cell.md) | a roll forgot a canary that changed cells, and a patch that failed meanwhile |
+| [rolls-hung-and-vetoed-guests-stop-a-roll](rolls-hung-and-vetoed-guests-stop-a-roll.md) | a host with a hung guest and a vetoed one kept a roll of width one from all other hosts |
 | [rolls-hung-guest-stops-a-narrow-roll](rolls-hung-guest-stops-a-narrow-roll.md) | one hung guest kept a roll of width one from all other hosts |
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
 | [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |
 | [rolls-job-gives-up-on-room-that-is-briefly-away](rolls-job-gives-up-on-room-that-is-briefly-away.md) | a job said "fits nowhere" of a cell that was not steady |
 | [left-out-canary-frees-its-place](rolls-left-out-canary-frees-its-place.md) | a second canary was patched while the first was down |
+| [rolls-late-firmware-silences-more-racks](rolls-late-firmware-silences-more-racks.md) | firmware that silenced racks after its canary had passed went on to every rack |
+| [rolls-merge-clears-a-bad-patch](rolls-merge-clears-a-bad-patch.md) | a patch that had halted its roll was trusted once its host had changed cells |
 | [rolls-move-and-roll-await-each-other](rolls-move-and-roll-await-each-other.md) | a roll and a move of a `never_canary` guest waited for each other |
 | [rolls-never-canary-guest-goes-to-a-canary](rolls-never-canary-guest-goes-to-a-canary.md) | a guest with `never_canary` was the first on an unproven patch |
 | [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
@@ -609,6 +625,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-plan-counts-a-notice-twice](rolls-plan-counts-a-notice-twice.md) | `ferry plan` counted a notice once for each cell |
 | [rolls-rehearsal-ignores-the-canary](rolls-rehearsal-ignores-the-canary.md) | a job passed its rehearsal, and failed half way |
 | [rolls-rescue-frees-a-canarys-place](rolls-rescue-frees-a-canarys-place.md) | an urgent evacuation of a canary let the next host be patched |
+| [rolls-restore-hides-a-canary](rolls-restore-hides-a-canary.md) | after a restore, a new roll took a second canary |
 | [rolls-restored-roll-skips-its-soaks](rolls-restored-roll-skips-its-soaks.md) | a restored roll soaked no host that was patched after its backup |
 | [roll-and-move-await-a-canary](rolls-roll-and-move-await-a-canary.md) | a roll and a move waited for each other for ever |
 | [rolls-roll-fails-for-the-room-of-a-discarded-canary](rolls-roll-fails-for-the-room-of-a-discarded-canary.md) | a roll failed for want of room while its first canary stood empty |
@@ -620,7 +637,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-short-switch-outage-halts-a-roll](rolls-short-switch-outage-halts-a-roll.md) | an outage of a switch of about 3 s halted a good roll |
 | [rolls-silent-rack-stops-later-cells](rolls-silent-rack-stops-later-cells.md) | a silent rack kept every later cell from its turn |
 | [rolls-slow-host-forgets-its-sources](rolls-slow-host-forgets-its-sources.md) | a sound canary failed as slow, with no source left to test |
+| [rolls-slow-last-source-halts-a-roll](rolls-slow-last-source-halts-a-roll.md) | a small roll halted for a slow source that was its last unpatched host |
 | [rolls-slow-source-is-never-tested](rolls-slow-source-is-never-tested.md) | a sound host failed for a slow source whose guests were all being copied |
+| [rolls-slow-uplink-fails-a-sound-host](rolls-slow-uplink-fails-a-sound-host.md) | a slow uplink failed a sound canary |
 | [rolls-stopped-roll-offers-hosts](rolls-stopped-roll-offers-hosts.md) | a roll that had stopped still called hosts safe to patch |
 | [rolls-turn-passes-while-a-patch-runs](rolls-turn-passes-while-a-patch-runs.md) | a cell passed its turn while a patch command still ran |
 | [rolls-veto-stops-the-making-of-room](rolls-veto-stops-the-making-of-room.md) | a veto or a notice kept a job from making room for other hosts |

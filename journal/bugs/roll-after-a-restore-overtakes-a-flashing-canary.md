@@ -10,4 +10,4 @@
 
 **Test.** `roll_after_a_restore_overtakes_a_flashing_canary` in tests/bugs.
 
-**Lead, not run.** If that canary is in a later cell of the roll, the first cell may still start a canary of its own.
+[Another fix](rolls-restore-hides-a-canary.md) covers a canary in a later cell.

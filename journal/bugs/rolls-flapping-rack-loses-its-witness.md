@@ -8,6 +8,6 @@
 
 **Fix.** After one outage, the roll takes one host of the rack after all others that can go. After a second, that host waits until the rack has been heard for twice as long as between the two. The second rule alone did not pass the test.
 
-**Cost.** A roll ends up to five minutes after its last flap. If a rack's last host is patched before its second outage, the roll still halts.
+**Cost.** A roll ends up to five minutes after its last flap. [A later fix](rolls-faulty-switch-halts-a-roll-later.md) covers a rack whose last host is patched before its second outage.
 
 **Test.** `SilentRacks.OneThatFlapsKeepsAHostThatShowsThePatchIsNotToBlame`.

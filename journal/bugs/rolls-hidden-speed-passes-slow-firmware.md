@@ -10,6 +10,6 @@
 
 A first draft moved guests to and fro for ever in the forecast, whose hosts seldom report. It also let an empty soak end in the step that began a test, by reading of 2 failures in 10,000 simulated runs.
 
-**Cost.** One or two more moves for such a host. If no host has room, the soak still ends, and the test waits for room until the roll is over. A slow source that is the last unpatched host still halts a small roll, since no guest may go to the patch in a hold.
+**Cost.** One or two more moves for such a host. If no host has room, the soak still ends, and the test waits for room until the roll is over. Such a host does not widen its roll (`Canaries.OneThatCannotBeTimedDoesNotWidenItsRoll`).
 
 **Test.** `HiddenSpeed.*`, under fake time.

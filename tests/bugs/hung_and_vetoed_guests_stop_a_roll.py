@@ -1,7 +1,7 @@
 """A host has one hung guest, and one that the before-move command refuses. A roll of width one stays on it, and patches no other host.
 
 Either guest alone has the host put off: see `hung` and `vetoed`.
-Cause: step_back_if_vetoed and step_back_if_guests_hang (jobs/put_off.cc) each want every guest that is left to be of their own kind.
+Cause: step_back_if_vetoed and step_back_if_guests_hang (jobs/put_off.cc) each wanted every guest that was left to be of their own kind.
 """
 
 import signal

@@ -22,7 +22,7 @@ ferry_library(ferry_fleet
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
   jobs/older_leaders.cc
   model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc
-  jobs/doubts.cc
+  jobs/doubts.cc jobs/canaries.cc
   jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
   jobs/patience.cc jobs/places.cc jobs/look_ahead.cc jobs/turns.cc jobs/soak.cc jobs/unmovable.cc
   orders.cc cell.cc
@@ -39,7 +39,7 @@ ferry_test(fleet_test
   status/verdicts_test.cc status/routes_test.cc status/outages_test.cc status/ended_jobs_test.cc
   status/patch_end_test.cc jobs/last_look_test.cc jobs/forgotten_test.cc jobs/by_hand_test.cc
   jobs/room_test.cc jobs/soak_test.cc jobs/cells_of_a_roll_test.cc jobs/elections_test.cc jobs/truths_test.cc
-  jobs/steering_test.cc jobs/hidden_speed_test.cc
+  jobs/steering_test.cc jobs/hidden_speed_test.cc jobs/canaries_test.cc
   jobs/prospects_test.cc model/experience_test.cc planner/pace_test.cc
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
   jobs/confirmed_test.cc jobs/put_off_test.cc jobs/weekend_test.cc

@@ -594,7 +594,32 @@ class Survey {
     const auto easiest = std::ranges::min_element(its_guests, {}, [](const Layout::Guest& guest) {
       return std::tuple(!guest.movable, guest.unfit_kinds.size(), guest.pages);
     });
-    if (easiest != its_guests.end()) easiest->tests_its_host = true;
+    if (easiest == its_guests.end()) return;
+    easiest->tests_its_host = true;
+    easiest->destination = find_host_behind_same_uplinks(*easiest);
+  }
+
+  // An uplink may be what is slow, so a source's test crosses those that its slow move did.
+  Index find_host_behind_same_uplinks(const Layout::Guest& guest) const {
+    const Host& source = *hosts[guest.host];
+    const auto slow = std::ranges::find_if(hosts, [&](const Host* host) {
+      return host->findings().is_slow && host->rack() != source.rack() &&
+             host->watch.slow_with.contains(source.name());
+    });
+    if (slow == hosts.end()) return kNone;
+    for (const bool crosses_both : {true, false}) {
+      Packing packing(layout);
+      for (const Host* other : hosts) {
+        const bool crosses =
+            crosses_both ? other->rack() == (*slow)->rack() : other->rack() != source.rack();
+        if (!crosses || layout.hosts[other->index_in_plan].last_resort) {
+          packing.leave_out(other->index_in_plan);
+        }
+      }
+      const Index found = packing.find(guest, Packing::Reach::kUnpatched);
+      if (found != kNone) return found;
+    }
+    return kNone;
   }
 
   // A patched host sends its largest guest that fits elsewhere, since a small one can't be timed.

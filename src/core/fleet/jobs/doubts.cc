@@ -7,6 +7,8 @@
 
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/symptoms.h"
+#include "core/fleet/model/host_record.h"
+#include "core/fleet/status/job_views.h"
 #include "core/fleet/status/views.h"
 
 namespace ferry::fleet {
@@ -48,6 +50,18 @@ bool clears(const api::Job& later, const api::Job& held) {
 void halt_for_harm(Model& model, const Job& roll, const std::string& why) {
   halt(model, roll, why);
   if (roll.record->harm() != why) model.edit(roll).set_harm(why);
+}
+
+void limit_hold_from_outside(Model& model, const Job& roll, const std::string& why) {
+  std::optional<Time>& since = roll.watch.held_from_outside_since;
+  if (why.empty() || roll.state() != api::Job::running || roll.watch.too_early || !has_limit(roll))
+    return since.reset();
+  if (!since) since = model.awake();
+  const Duration limit = std::max<Duration>(model.settings.stuck_job,
+                                            std::chrono::seconds(longest_allowed_patch_s(roll)));
+  if (model.awake() - *since < limit) return;
+  since.reset();
+  halt(model, roll, fmt::format("it was held for {:.0f} s, as {}", to_seconds(limit), why));
 }
 
 std::string as_doubt_of(const api::Job& other_roll) {
@@ -112,6 +126,36 @@ std::string heed_troubles(Model& model, const Job& roll, const api::Command::Job
   }
   if (!roll.record->has_heard_of_losses()) model.edit(roll).set_has_heard_of_losses(true);
   return doubt;
+}
+
+void take_over_doubts(const records::Host& from, const std::vector<api::Job>& jobs,
+                      records::Host& to) {
+  const HostIntent theirs = read_intent(from);
+  HostIntent ours = read_intent(to);
+  const Attempt& attempt = theirs.attempt;
+  if (attempt.stage == Attempt::kPatching || attempt.stage == Attempt::kChecking) {
+    const double stamp = std::max(theirs.turned_at, theirs.holds[Hold::kFailure].stamp) + 1e-3;
+    const Hold failed{true, stamp, "it changed cells before its patch was known to be good"};
+    if (ours.holds.take(Hold::kFailure, failed)) {
+      ours.attempt.visit.failure = {};
+      ours.attempt.failed_in = ours.attempt.reached();
+      ours.attempt.stage = Attempt::kFailed;
+      ours.reopening.reset();
+    }
+  }
+  for (const api::Job& roll : jobs) {
+    if (roll.held().empty() || (roll.ended_at() == 0 && !roll.halted())) continue;
+    const std::string& level = roll.request().patch_level();
+    const auto clears_it = [&](const api::Job& later) { return clears(later, roll); };
+    const bool has_it_from_roll =
+        (attempt.job == roll.id() && attempt.may_have_patch()) || theirs.uncleared_by == roll.id();
+    if (level.empty() ? has_it_from_roll
+                      : level == from.level() && std::ranges::none_of(jobs, clears_it)) {
+      ours.untried_level = level;
+      ours.turned_at = std::max({ours.turned_at, theirs.turned_at, roll.ended_at()});
+    }
+  }
+  write_intent(ours, to);
 }
 
 std::set<std::string> uncleared_levels(const Model& model) {

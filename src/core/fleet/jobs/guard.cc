@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "core/fleet/jobs/canaries.h"
 #include "core/fleet/jobs/doubts.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
@@ -16,6 +17,7 @@
 #include "core/fleet/jobs/put_off.h"
 #include "core/fleet/jobs/soak.h"
 #include "core/fleet/jobs/speed.h"
+#include "core/fleet/jobs/symptoms.h"
 #include "core/fleet/jobs/turns.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/status/job_views.h"
@@ -44,13 +46,14 @@ bool has_canary_to_soak(const api::Job& part, const std::string& hardware) {
          (state == Canary::soaking || (state == Canary::loading && part.vms().waiting() == 0));
 }
 
-void hold(Model& model, const Job& job, const std::string& doubt) {
+void hold(Model& model, const Job& job, const std::string& doubt, bool is_from_outside = false) {
   if (doubt != job.record->view().held()) model.edit(job).mutable_view()->set_held(doubt);
   sign_hold(model, job);
   std::string others;
   for (const auto& [cell, part] : job.watch.other_parts) {
     if (others.empty() && !part.held().empty()) others = "in cell " + cell + ", " + part.held();
   }
+  is_from_outside |= doubt.empty() && others.empty();
   if (others.empty()) others = doubt_of_other_rolls(model, job);
   if (!needs_news(model, job)) job.watch.other_rolls_doubt.clear();  // the other cells are gone
   if (others.empty()) others = job.watch.other_rolls_doubt;
@@ -69,6 +72,7 @@ void hold(Model& model, const Job& job, const std::string& doubt) {
   if (!why.empty() && !job.request().patch_level().empty()) {
     model.suspect_levels.insert(job.request().patch_level());
   }
+  limit_hold_from_outside(model, job, is_from_outside ? why : "");
 }
 
 // Such a command may veto a move, or attach its guest's disks.
@@ -83,7 +87,10 @@ std::string why_it_cannot_move(const Model& model, const Job& job) {
 struct Tally {
   uint32_t waiting = 0;
   uint32_t emptying = 0;
+  bool sends_guests = false;  // one of those still has some
   uint32_t unproven = 0;
+  uint32_t in_doubt = 0;       // of the others, those that may be a forgotten roll's canary
+  bool repatches_one = false;  // a host that has had the untried patch is about to get it again
   uint32_t proven = 0;
   uint32_t spotless = 0;                  // of those, the ones that had no mishap
   uint32_t set_aside = 0;                 // of the unproven ones
@@ -106,6 +113,8 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
     const bool is_left_out = status.recorded.quarantined || status.keeps_only_lost_images;
     if (host->phase() == Phase::FAILED || is_written_off(model, job, *host) ||
         (is_left_out && !is_unproven(*host))) {
+      // The next step fails such a host (health.cc).
+      tally.in_doubt += !is_left_out && has_limit(job) && may_be_forgotten_canary(model, *host);
       continue;
     }
     // A host that falls silent before its patch does not hold up the others.
@@ -113,12 +122,19 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
                         !is_put_off(model, job, *host) && !awaits_notice(model, job, *host);
     tally.waiting += host->phase() == Phase::WAITING && can_go;
     tally.emptying += host->phase() == Phase::EMPTYING && can_go;
+    tally.sends_guests |= host->phase() == Phase::EMPTYING && can_go && !host->vms->empty();
     // An earlier roll's canary becomes this one's as soon as it is heard.
     const bool is_unheard_canary = host->phase() == Phase::WAITING && !status.reachable &&
                                    shows_level(job.request(), *host) && has_untried_patch(*host);
-    tally.unproven += is_unproven(*host) || is_unheard_canary ||
-                      may_be_down_unrecorded(model, job, *host) ||
-                      is_down_for_forgotten_roll(job, *host);
+    const bool counts = is_unproven(*host) || is_unheard_canary ||
+                        may_be_down_unrecorded(model, job, *host) ||
+                        is_down_for_forgotten_roll(job, *host);
+    tally.unproven += counts;
+    tally.in_doubt += !counts && may_be_forgotten_canary(model, *host);
+    const std::string& level = job.request().patch_level();
+    const bool is_in_forgotten_patch = host->report->stays_closed() && !host->holds().any();
+    tally.repatches_one |= host->phase() == Phase::EMPTYING && is_in_forgotten_patch &&
+                           !level.empty() && host->intent->untried_level == level;
     if (is_unproven(*host) && host->findings().is_set_aside) {
       ++tally.set_aside;
       tally.racks_set_aside.insert(host->rack());
@@ -126,7 +142,8 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
     const bool is_proven = host->attempt().is_proven();
     tally.proven += is_proven;
     const Attempt::Findings& findings = host->findings();
-    tally.spotless += is_proven && !findings.had_mishap && !findings.fell_silent_alone;
+    tally.spotless += is_proven && !findings.had_mishap && !findings.fell_silent_alone &&
+                      !is_speed_hidden(job, *host);
     tally.has_carried_guests |= host->attempt().stage == Attempt::kProven;
     if (host->is_soaking() && (!host->findings().is_set_aside || tally.unproven == 1)) {
       tally.state = canary_state_of(*host);
@@ -148,7 +165,8 @@ bool is_tried_in_other_cell(const Model& model, const Job& job, const std::strin
       continue;
     const bool waits =
         part->canary().state() == Canary::waiting || places_of(*part, hardware).awaits_canary();
-    const bool has_turn = is_earlier || (!waits && part->after_cell().empty());
+    const bool has_turn = is_earlier || places_of(*part, hardware).has_one() ||
+                          (!waits && part->after_cell().empty());
     if (has_turn && std::ranges::count(part->canary().trying(), hardware) > 0) return true;
   }
   return false;
@@ -201,8 +219,10 @@ void allow_hosts(Model& model, const Job& job) {
   Canary canary;
   canary.set_state(recorded.state());
   std::optional<Canary::State> state;
+  Canary::State state_at_work = Canary::waiting;
+  bool any_on_trial = false;
   bool any_proven = false;
-  for (const auto& [hardware, tally] : tally_hosts(model, job)) {
+  for (auto& [hardware, tally] : tally_hosts(model, job)) {
     bool is_proven = tally.proven > 0;
     if (is_proven)
       tally.has_carried_guests ? canary.add_proven(hardware) : canary.set_soaked_empty(true);
@@ -210,8 +230,9 @@ void allow_hosts(Model& model, const Job& job) {
       is_proven |= std::ranges::count(part.canary().proven(), hardware) > 0;
     }
     any_proven |= is_proven;
-    const bool waits =
-        !is_proven && tally.unproven == 0 && is_tried_in_other_cell(model, job, hardware);
+    if (!is_proven) tally.unproven += tally.in_doubt;
+    const bool is_on_trial = !is_proven && (tally.unproven > 0 || tally.repatches_one);
+    const bool waits = !is_proven && !is_on_trial && is_tried_in_other_cell(model, job, hardware);
     uint32_t limit = waits ? 0 : std::max(job.request().canary_hosts(), kGrowth * tally.spotless);
     // Firmware can flood its switch, so only a proven patch goes on past a rack that is silent.
     const bool goes_past = tally.proven > 0 || (is_proven && tally.racks_set_aside.size() < 2);
@@ -223,13 +244,22 @@ void allow_hosts(Model& model, const Job& job) {
       const uint32_t share = share_places(model, job, tally, unproven, places);
       if (is_proven && !is_proven_by_older_leader(job, hardware)) limit = std::min(limit, share);
       job.watch.awaits_place |= is_proven && limit == 0 && places.wants_one();
+      job.watch.awaits_place |= waits && is_turn_needed_by_canary(job);
     }
     job.watch.allowances[hardware] = {.to_empty = less(limit, unproven + tally.emptying),
                                       .to_patch = less(limit, unproven),
-                                      .as_canaries = !is_proven};
+                                      .as_canaries = !is_proven,
+                                      .is_on_trial = is_on_trial};
     if (is_proven || tally.waiting + tally.emptying + tally.unproven == 0) continue;
     canary.add_trying(hardware);
     state = std::min(state.value_or(Canary::waiting), waits ? Canary::waiting : tally.state);
+    any_on_trial |= is_on_trial;
+    if (is_on_trial || tally.sends_guests) state_at_work = std::min(state_at_work, tally.state);
+  }
+  if (any_on_trial) state = state_at_work;  // the other kinds only wait for that one
+  if (job.has_other_parts()) {
+    job.watch.awaits_place |= job.watch.has_canary_ready && !any_on_trial;
+    if (claim_trial(model, job)) canary.mutable_places()->set_claims_trial(true);
   }
   // A cell that regains its turn patches nothing until a later one must have heard of that.
   if (!std::ranges::includes(recorded.trying(), canary.trying())) job.watch.turn_at = model.now();
@@ -291,8 +321,8 @@ void note_progress(Model& model, const Job& job) {
   const bool waits = !job.may_start_moves() && !(view.stuck() && only_lacks_news);
   if (std::exchange(job.watch.done, done) != done || waits || lacks_time_to_patch(model, job) ||
       model.unix_time() < job.notices_end_at || view.part_is_through() ||
-      view.canary().state() == Canary::waiting || awaits_other_course(model, job) ||
-      (job.watch.awaits_place && !is_turn_awaited(job)) ||
+      (view.canary().state() == Canary::waiting && !is_turn_needed_by_canary(job)) ||
+      awaits_other_course(model, job) || (job.watch.awaits_place && !is_turn_awaited(job)) ||
       std::ranges::any_of(model.totals->in_flight, advances) ||
       std::ranges::any_of(job.status->hosts, is_timed)) {
     job.watch.progress_at = model.awake();
@@ -385,14 +415,14 @@ void guard(Model& model, const Job& job) {
     if (model.settings.health_command && !job.record->has_health_command())
       model.edit(job).set_has_health_command(true);
     update_harm(model, job);
-    std::string doubt = examine_hosts(model, job);
+    auto [doubt, is_from_outside] = examine_hosts(model, job);
     if (const std::string option = lacking_command(model, job); doubt.empty() && !option.empty()) {
       const bool had_it = option == "--patch-command" ? job.record->has_patch_command()
                                                       : job.record->has_health_command();
       doubt = fmt::format("the leader of cell {} has no {}, which {}", model.leadership.cell.value,
                           option, had_it ? "an earlier one had" : "another controller has");
     }
-    hold(model, job, doubt.empty() ? why_it_cannot_move(model, job) : doubt);
+    hold(model, job, doubt.empty() ? why_it_cannot_move(model, job) : doubt, is_from_outside);
     for (const Host* host : job.status->hosts) {
       note_forgotten_run(model, job, *host);
       note_if_patched(model, job, *host);

@@ -11,8 +11,12 @@
 
 namespace ferry::fleet {
 
-// Applies the rule to a roll's hosts. Returns what this cell has against the patch, if anything.
-std::string examine_hosts(Model& model, const Job& job);
+struct Misgiving {
+  std::string words;             // empty if there is none
+  bool is_from_outside = false;  // it is about a host that is not the roll's
+};
+// Applies the rule to a roll's hosts. Returns what this cell has against the patch.
+Misgiving examine_hosts(Model& model, const Job& job);
 
 // Guests that are lost or sick before a job begins are not held against its hosts, unless they
 // are sick on its patch.

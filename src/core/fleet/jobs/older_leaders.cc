@@ -30,6 +30,16 @@ bool has_proven(const Job& roll, const Host& host) {
          view.created_at() <= host.intent->turned_at;
 }
 
+// A leader of 0.4 neither marks its canary, nor dates its turn. The date lets has_proven() judge.
+void mark_older_canary(Model& model, const Host& host) {
+  if (host.intent->turned_at > 0 || !host.attempt().is_canary || !host.is_soaking()) return;
+  const Job* roll = find(model.jobs(), host.attempt().job);
+  if (roll && roll->active()) return;  // guard.cc marks it
+  HostIntent& intent = model.edit(host);
+  intent.untried_level = roll ? roll->request().patch_level() : host.status->recorded.level;
+  intent.turned_at = roll ? roll->record->view().created_at() : model.unix_time();
+}
+
 }  // namespace
 
 void sign_hold(Model& model, const Job& job) {
@@ -46,6 +56,7 @@ void update_harm(Model& model, const Job& roll) {
 
 void update_untried_levels(Model& model) {
   for (const auto& [name, host] : model.hosts()) {
+    mark_older_canary(model, host);
     const auto proves = [&](const Job& job) { return has_proven(job, host); };
     if (host.intent->untried_level &&
         std::ranges::any_of(model.jobs() | std::views::values, proves)) {

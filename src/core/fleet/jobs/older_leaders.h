@@ -11,7 +11,7 @@ namespace ferry::fleet {
 void sign_hold(Model& model, const Job& job);
 void update_harm(Model& model, const Job& roll);
 
-// Clears the `untried_level` of each host whose roll has ended with its patch proven.
+// Brings `untried_level` up to date on the hosts of the rolls that have ended.
 void update_untried_levels(Model& model);
 
 }  // namespace ferry::fleet

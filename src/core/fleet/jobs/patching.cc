@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/fleet/jobs/blocked_hosts.h"
+#include "core/fleet/jobs/canaries.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/put_off.h"
@@ -34,11 +35,6 @@ bool has_failed(const Host& host) { return host.holds().has(Hold::kFailure); }
 // forgotten that, so nobody has seen how the patch ended.
 bool is_in_forgotten_patch(const Host& host) {
   return host.report->stays_closed() && !host.holds().any() && !host.status->reopening;
-}
-
-bool is_unheard_since_restore(const Model& model, const Host& host) {
-  const uint64_t heard_in = host.status->recorded.store;
-  return heard_in != model.leadership.store && heard_in != 0;
 }
 
 bool is_empty(const Host& host) {
@@ -85,7 +81,7 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
     }
     // It still has the old firmware, so a rescue needs its room.
     if (phase == Phase::EMPTYING && has_halted_for_harm(job)) return give_back(model, host);
-    if (phase == Phase::EMPTYING && waits_as_witness(job, host) && !is_in_forgotten_patch(host))
+    if (phase == Phase::EMPTYING && waits_for_outages(job, host) && !is_in_forgotten_patch(host))
       return give_back(model, host);
   }
   if (step_back_if_blocked(model, host) || step_back_if_vetoed(model, host) ||
@@ -102,11 +98,7 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
   if (phase != Phase::EMPTYING || !report.cordoned() || !is_empty(host)) return;
   const uint32_t others = down - counts_as_down(model, job, host);
   if (!below(others, job.watch.width) || !rack_can_spare(model, job, host)) return;
-  if (const auto kind = job.watch.allowances.find(hardware_of(host));
-      kind != job.watch.allowances.end()) {
-    if (kind->second.to_patch == 0) return;
-    --kind->second.to_patch;
-  }
+  if (!take_place(job, hardware_of(host))) return;
   down = others + 1;
   transition(model, host, Turn::kLatch);
 }
@@ -294,6 +286,11 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
   if (is_down(host) && !lacking_command(model, job).empty()) return;
   if (host.phase() == Phase::PATCHING) return advance_patching(model, job, host);
   if (host.phase() == Phase::CHECKING) advance_checking(model, job, host);
+}
+
+bool is_unheard_since_restore(const Model& model, const Host& host) {
+  const uint64_t heard_in = host.status->recorded.store;
+  return heard_in != model.leadership.store && heard_in != 0;
 }
 
 bool may_be_down_unrecorded(const Model& model, const Job& job, const Host& host) {

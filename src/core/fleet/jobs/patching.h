@@ -18,6 +18,7 @@ void note_patch(Model& model, const Host& host, const std::string& failure,
 // Whether it takes one of its roll's places for hosts that are down.
 bool counts_as_down(const Model& model, const Job& job, const Host& host);
 
+bool is_unheard_since_restore(const Model& model, const Host& host);
 // Whether the store was restored, and the host may have gone down for its patch since the backup.
 bool may_be_down_unrecorded(const Model& model, const Job& job, const Host& host);
 

@@ -42,7 +42,7 @@ bool hangs(const Vm* vm) {
 bool is_put_off(const Model& model, const Job& job, const Host& host) {
   return waits_for_its_guest(model, host) ||
          (host.phase() == Phase::WAITING &&
-          (job.watch.racks_set_aside.contains(host.rack()) || waits_as_witness(job, host)));
+          (job.watch.racks_set_aside.contains(host.rack()) || waits_for_outages(job, host)));
 }
 
 void count_veto(const Model& model, const EndedMove& move) {
@@ -74,7 +74,9 @@ bool step_back_if_vetoed(Model& model, const Host& host) {
 
 bool step_back_if_guests_hang(Model& model, const Host& host) {
   std::optional<Time>& since = host.watch.only_hung_guests_since;
-  const auto may_leave = [](const Vm* vm) { return vm->status->is_alive() && !hangs(vm); };
+  const auto may_leave = [&](const Vm* vm) {
+    return vm->status->is_alive() && !hangs(vm) && !is_vetoed(host, *vm);
+  };
   const bool is_emptying = host.phase() == Phase::EMPTYING;
   if (!host.status->has_disobedient_guest || std::ranges::none_of(*host.vms, hangs) ||
       (is_emptying && std::ranges::any_of(*host.vms, may_leave))) {
@@ -117,6 +119,10 @@ std::string describe_put_off(const Model& model, const Job& job) {
   if (!racks.empty()) {
     parts.push_back(fmt::format("it waits out an outage of rack {} that hit unpatched hosts too",
                                 some_of({racks.begin(), racks.end()})));
+  }
+  if (!job.watch.spared_racks.empty()) {
+    parts.emplace_back(
+        "it gives its patch to no other rack while several that have it have outages");
   }
   return sentences(parts);
 }

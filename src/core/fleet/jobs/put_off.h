@@ -14,7 +14,8 @@ bool is_put_off(const Model& model, const Job& job, const Host& host);
 void count_veto(const Model& model, const EndedMove& move);
 // For a host that its roll is emptying. Returns whether it has lost its turn.
 bool step_back_if_vetoed(Model& model, const Host& host);
-// Likewise if its last guests have been unresponsive for a minute. It waits until they answer.
+// Likewise if each of its last guests has been unresponsive or vetoed for a minute. It waits until
+// they answer.
 bool step_back_if_guests_hang(Model& model, const Host& host);
 
 // What the roll has left for later; empty if nothing.

@@ -16,6 +16,10 @@ constexpr Duration kTimeToFollow = 5s;
 constexpr Duration kTimeToProbe = 12s;
 // Fewer may fall silent together because they were patched together.
 constexpr size_t kHostsToShowSwitch = 3;
+// Outages of two racks that lie closer together than this may have one cause.
+constexpr Duration kTimeToBeUnrelated = 5min;
+// One rack's outage may be anybody's fault.
+constexpr size_t kRacksToShowFirmware = 2;
 
 bool is_cut_off(const Model& model, const Host& host) {
   return !host.status->reachable || model.silence(host) >= kReportIsLate || host.is_on_fallback();
@@ -80,6 +84,10 @@ void note_if_all_fell_together(const Model& model, const Rack& rack) {
 
 bool is_surely_silent(const Model& model, const Host& host) {
   return host.watch.rack_silent_until > model.awake();
+}
+
+bool flaps(const Model& model, const Host& host) {
+  return host.watch.last_rack_silence > model.awake() - 2 * host.watch.rack_heard_for;
 }
 
 void note_spell(const Model& model, const Host& host, Duration calm) {
@@ -223,7 +231,7 @@ void keep_witnesses(const Model& model, const Job& job, Duration patience) {
     if (!last || last <= model.awake() - patience) continue;
     racks.try_emplace(host->rack());
     silent_at[host->rack()] = std::max(silent_at[host->rack()], *last);
-    if (last > model.awake() - 2 * host->watch.rack_heard_for) flapping.insert(host->rack());
+    if (flaps(model, *host)) flapping.insert(host->rack());
   }
   if (racks.empty() || !has_limit(job)) return;
   const auto cost = [&](const Host& host) {
@@ -244,6 +252,56 @@ void keep_witnesses(const Model& model, const Job& job, Duration patience) {
                                witness->visit().since < silent_at[rack];
     job.watch.witnesses[witness] = flapping.contains(rack) || gives_up_turn;
   }
+}
+
+void spare_racks(const Model& model, const Job& job) {
+  job.watch.spared_racks.clear();
+  std::set<std::string_view> out;
+  for (const Host* host : job.status->hosts) {
+    const auto was_silent_within = [&](Duration time) {
+      return host->watch.last_rack_silence > model.awake() - time;
+    };
+    const bool is_out = was_silent_within(model.settings.silence_limit) ||
+                        (flaps(model, *host) && was_silent_within(model.settings.stuck_job)) ||
+                        host->watch.patched_rack_silent_until > model.awake() ||
+                        host->findings().is_set_aside;
+    if (is_out && host->phase() != Phase::FAILED) {
+      out.insert(host->rack());
+    }
+  }
+  if (out.size() < kRacksToShowFirmware || !has_limit(job)) return;
+  std::set<std::string_view> patched;
+  for (const auto& [name, host] : model.hosts()) {
+    if (!is_untouched(job, host)) patched.insert(host.rack());
+  }
+  const size_t with_patch =
+      std::ranges::count_if(out, [&](std::string_view rack) { return patched.contains(rack); });
+  if (with_patch < kRacksToShowFirmware + (out.size() - with_patch)) return;
+  for (const Host* host : job.status->hosts) {
+    if (host->phase() <= Phase::EMPTYING && !patched.contains(host->rack())) {
+      job.watch.spared_racks.insert(host->rack());
+    }
+  }
+}
+
+void note_faulty_racks(Model& model, const Job& job) {
+  for (const Host* host : job.status->hosts) {
+    if (host->watch.last_rack_silence &&
+        std::ranges::count(job.record->faulty_racks(), host->rack()) == 0) {
+      model.edit(job).add_faulty_racks(host->rack());
+    }
+  }
+}
+
+bool is_in_faulty_rack(const Job& job, const Host& host) {
+  // Firmware is the likelier cause if another rack that is all patched has outages too.
+  const auto points_to_patch = [&](const Host* other) {
+    const std::optional<Time>& theirs = other->watch.patched_rack_silent_until;
+    return other->rack() != host.rack() && theirs &&
+           *theirs + kTimeToBeUnrelated > host.watch.patched_rack_silent_until;
+  };
+  return std::ranges::count(job.record->faulty_racks(), host.rack()) > 0 &&
+         std::ranges::none_of(job.status->hosts, points_to_patch);
 }
 
 }  // namespace ferry::fleet

@@ -1,8 +1,8 @@
 // Tells an outage of a rack from a flaw of a patch: a patch can't be what cut off the hosts that
 // lack it. A patched host that is cut off with its whole rack does not fail for that, and holds its
 // roll only at first. If such silences go on, the roll sets the rack aside: it begins no host
-// there, and widens as if the rack's unproven hosts were not in it. But a canary is replaced only
-// once (guard.cc).
+// there, and widens as if the rack's unproven hosts were not in it. But a canary keeps its place
+// (guard.cc).
 #pragma once
 
 #include "core/fleet/model/model.h"
@@ -39,8 +39,17 @@ void weigh_rack_silences(Model& model, const Job& job, const Host& host, Duratio
 // it after the others. After a second outage it also waits, until the rack has been heard for twice
 // as long as between the two.
 void keep_witnesses(const Model& model, const Job& job, Duration patience);
-inline bool waits_as_witness(const Job& job, const Host& host) {
-  return job.watch.witnesses.contains(&host) && job.watch.witnesses.at(&host);
+// Firmware may begin to flood switches only after its canary has passed. So while two more racks
+// with the patch are out than racks without it, the roll gives it to no other rack.
+void spare_racks(const Model& model, const Job& job);
+// Whether the host must stay unpatched for either reason.
+inline bool waits_for_outages(const Job& job, const Host& host) {
+  return job.watch.spared_racks.contains(host.rack()) ||
+         (job.watch.witnesses.contains(&host) && job.watch.witnesses.at(&host));
 }
+
+// Stores the racks that have had an outage which hit unpatched hosts.
+void note_faulty_racks(Model& model, const Job& job);
+bool is_in_faulty_rack(const Job& job, const Host& host);
 
 }  // namespace ferry::fleet

@@ -611,11 +611,13 @@ TEST(Rolls, EachKindOfHardwareHasItsOwnCanaryAndWidensOnlyOnProvenHosts) {
   populate(rig, 2);
   rig.submit(kRoll + "canary_hosts: 1 soak_s: 60");
   rig.run(55s);
-  EXPECT_EQ(flashed_hosts(rig), 2U);
+  EXPECT_EQ(flashed_hosts(rig), 1U);
+  rig.run(60s);
+  EXPECT_EQ(flashed_hosts(rig), 1U + 2 + 1);
   EXPECT_NE(rig.host(rig.job().canary().hosts(0)).rack(),
             rig.host(rig.job().canary().hosts(1)).rack());
   rig.run(60s);
-  EXPECT_EQ(flashed_hosts(rig), 2U + 4);
+  EXPECT_EQ(flashed_hosts(rig), 8U + 1 + 2);
   EXPECT_EQ(rig.finish().state(), api::Job::completed);
 }
 

@@ -88,7 +88,13 @@ void settle_for_empty_soaks(Model& model, const Job& job) {
 bool is_on_trial(const Job& job, const Host& host) {
   if (host.status->job != &job || !host.is_soaking()) return false;
   const auto* allowance = find(job.watch.allowances, hardware_of(host));
-  return allowance && (allowance->to_empty == 0 || job.watch.awaits_canary);
+  if (allowance == nullptr) return false;
+  // Another kind's empty host may keep a second canary of this kind from its turn.
+  const auto awaits_trial = [](const auto& kind) {
+    return kind.second.as_canaries && !kind.second.is_on_trial;
+  };
+  return allowance->to_empty == 0 || job.watch.awaits_canary ||
+         (allowance->is_on_trial && std::ranges::any_of(job.watch.allowances, awaits_trial));
 }
 
 bool has_given_way(const Job& job, const Host& host) {

@@ -175,6 +175,28 @@ void note_slow_sources(const Model& model, const Job& job) {
   }
 }
 
+// Whether a guest of the source could go to a host without the patch, if it fitted.
+bool has_unpatched_peer(const Model& model, const Job& job, const Host& source) {
+  return std::ranges::any_of(model.hosts() | std::views::values, [&](const Host& other) {
+    const bool is_to_open = other.status->takes_guests || other.status->reopening;
+    return &other != &source && is_untouched(job, other) && is_to_open;
+  });
+}
+
+// Whether a patched host that has been quick has a guest that fits this one, or room for one of
+// its.
+bool has_peer_to_time_it(const Job& job, const Host& host) {
+  const auto has_guest_for = [](const Host& from, const Host& to) {
+    return std::ranges::any_of(*from.vms, [&](const Vm* vm) {
+      return to.status->used_pages + vm->spec->pages() <= to.status->recorded.memory_pages;
+    });
+  };
+  return std::ranges::any_of(job.status->hosts, [&](const Host* peer) {
+    return peer->may_have_patch() && best_rate_of(*peer) > 0 && !was_never_quick(*peer) &&
+           (has_guest_for(*peer, host) || has_guest_for(host, *peer));
+  });
+}
+
 bool is_quick_on_its_kind(const Job& job, const Host& host) {
   size_t quick = 0;
   size_t others = 0;
@@ -203,7 +225,12 @@ void judge_untested(const Model& model, const Job& job, const Host& source, cons
     return;
   }
   if (host.watch.presumed_slow.size() >= kMostPresumedSlow) return;
-  if (host.watch.has_sent_quickly || is_quick_on_its_kind(job, host)) {
+  // With no unpatched host to send to, only a move from a patched one can tell, and that needs the
+  // hold to end.
+  const bool only_arrival_tells = was_never_quick(host) &&
+                                  !has_unpatched_peer(model, job, source) &&
+                                  has_peer_to_time_it(job, host);
+  if (host.watch.has_sent_quickly || only_arrival_tells || is_quick_on_its_kind(job, host)) {
     host.watch.presumed_slow.insert(&source);
   } else if (was_never_quick(host) && watch.test_rate == 0) {
     job.watch.sources_in_doubt.insert(&host);
@@ -228,6 +255,24 @@ bool note_if_avoided(Model& model, const Host& host) {
   }
   if (is_slow) set_slow(model, host, true);
   return is_slow;
+}
+
+// A move over an uplink that is known to be slow disappoints nobody, so no path tells of it.
+void note_slow_test(const EndedMove& move) {
+  const Host& source = *move.source;
+  const Job* job = source.status->job;
+  if (job == nullptr || !job->watch.sources_in_doubt.contains(&source) || move.rate == 0 ||
+      is_slow_source(source) || source.rack() == move.destination->rack() ||
+      !is_untouched(*job, source) || !is_untouched(*job, *move.destination)) {
+    return;
+  }
+  const auto would_seem_slow = [&](const Host* host) {
+    return host->watch.slow_with.contains(source.name()) && host->rack() != source.rack() &&
+           move.rate * kMuchSlower < host->attempt().before.rate;
+  };
+  if (std::ranges::any_of(job->status->hosts, would_seem_slow)) {
+    source.watch.slow_send_rate = move.rate;
+  }
 }
 
 bool is_advancing(const Model& model, const Migration& move) {
@@ -282,6 +327,7 @@ bool can_show_speed_of(const Host& host, const Host& peer) {
 }
 
 void note_timing(Model& model, const EndedMove& move) {
+  note_slow_test(move);
   if (move.source->findings().is_slow && move.rate * kGrey >= move.source->attempt().before.rate) {
     move.source->watch.has_sent_quickly = was_never_quick(*move.source);
   }

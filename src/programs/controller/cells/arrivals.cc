@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/fleet/jobs/doubts.h"
 #include "core/fleet/model/host_record.h"
 #include "core/fleet/observe/door.h"
 #include "io/store/keys.h"
@@ -120,6 +121,17 @@ Result<Guests> guests_in(store::Client& store, const CellId& cell) {
     }
   }
   return guests;
+}
+
+Result<std::vector<api::Job>> jobs_in(store::Client& store, const CellId& cell) {
+  const auto entries = store.list(store::Keys::under(store::keys::records(cell) + "job/"));
+  if (!entries) return fail(entries.error());
+  std::vector<api::Job> jobs;
+  for (const store::Entry& entry : *entries) {
+    records::Record record;
+    if (record.ParseFromString(entry.value)) jobs.push_back(record.job().view());
+  }
+  return jobs;
 }
 
 // A loss, or its retraction, leaves the generation as it was.
@@ -247,6 +259,7 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
   if (!stays) return fail(stays.error());
   Arrivals arrivals;
   std::map<CellId, Guests> guests;
+  std::map<CellId, std::vector<api::Job>> jobs;
   const auto read_guests = [&](const CellId& other) -> Result<> {
     if (guests.contains(other)) return {};
     Result<Guests> found = guests_in(store, other);
@@ -295,6 +308,12 @@ Result<Arrivals> welcome(store::Client& store, const CellId& cell, const HostsFi
       }
       (*ours.mutable_taken_from())[stay.cell.value] = stay.written_at;
       if (is_superseded) continue;
+      if (!jobs.contains(stay.cell)) {
+        Result<std::vector<api::Job>> found = jobs_in(store, stay.cell);
+        if (!found) return fail(found.error());
+        jobs[stay.cell] = std::move(*found);
+      }
+      fleet::take_over_doubts(stay.record, jobs[stay.cell], ours);
       if (auto read = read_guests(stay.cell); !read) return fail(read.error());
       const Result<> taken =
           take_guests(store, name, guests[stay.cell], cells, is_return, all, changes);

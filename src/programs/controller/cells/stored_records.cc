@@ -20,10 +20,19 @@ bool is_record(std::string_view key) {
 // A job must not end as if it had done a host that was taken from it.
 void tell_job(Records& all, const records::Host& host, Changes& changes) {
   const auto found = all.find("job/" + host.job());
-  if (found == all.end() || host.phase() == records::Host::DONE) return;
+  const bool is_done = host.phase() == records::Host::DONE;
+  if (found == all.end() || (is_done && host.trial() != records::Host::SOAKING)) return;
   records::Job& job = *found->second.mutable_job();
   if (job.view().state() > api::Job::cancelling || !job.gave_up().empty()) return;
   job.set_gave_up(host.name() + " was given to another cell before its turn was over");
+  // Or its other cells would take a second canary.
+  api::Job& view = *job.mutable_view();
+  if (host.canary() && view.cells_size() > 1 && view.state() <= api::Job::paused &&
+      !view.halted()) {
+    view.set_state(api::Job::paused);
+    view.set_halted(true);
+    view.set_reason("its canary " + job.gave_up());
+  }
   changes.push_back({found->first, found->second.SerializeAsString()});
 }
 
