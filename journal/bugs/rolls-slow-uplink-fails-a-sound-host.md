@@ -6,7 +6,7 @@
 
 **Cause.** The source's test went to a host of its own rack. It was quick, which put the blame on the canary.
 
-**Fix.** The test goes to an unpatched host of the slow host's rack, or else of any rack but the source's. Its own rate counts, since the planner no longer calls a move slow once it knows the uplink.
+**Fix.** The test goes to an unpatched host of the slow host's rack, or else of any rack but the source's. Its own rate counts, since the planner calls no move slow that has its share of the uplink. A first draft judged the test only at its end, which came too late in 4 of 20 runs.
 
 **What is left.** A slow uplink into a rack that has no unpatched host with room looks just like firmware that slows that rack. A concern still names the hosts, and not the uplink.
 

@@ -208,6 +208,21 @@ bool is_quick_on_its_kind(const Job& job, const Host& host) {
   return quick >= kQuickForEachOther * others;
 }
 
+// A move that has its share of a slow uplink disappoints nobody, so no path tells of it.
+void weigh_test(const Host& source, const Migration& test, const Host& host) {
+  Host::Watch& watch = source.watch;
+  watch.test_rate = std::max(watch.test_rate, test.progress->bytes_per_s);
+  const bool crosses_racks =
+      source.rack() != host.rack() && source.rack() != test.destination->rack();
+  const bool is_timed = watch.test_rate > 0 && test.progress->figures.bytes_done() >=
+                                                   watch.test_rate * to_seconds(kTimeToShowSpeed);
+  const double most = std::max(watch.test_rate, sent_by(source));
+  if (crosses_racks && is_timed && !test.was_held_back && !is_slow_source(source) &&
+      most * kMuchSlower < host.attempt().before.rate) {
+    watch.slow_send_rate = most;
+  }
+}
+
 // It may have no guest left to send, or only one too small to tell, or the roll no unpatched host.
 // If it was not quick in that test, or never has been, and the patch has been quick on nearly every
 // host, or in a move from this one, then it is the likelier cause.
@@ -216,8 +231,7 @@ void judge_untested(const Model& model, const Job& job, const Host& source, cons
   const auto is_test = [&](const Migration* move) { return is_untouched(job, *move->destination); };
   if (const auto test = std::ranges::find_if(*source.migrations, is_test);
       test != source.migrations->end()) {
-    watch.test_rate = std::max(watch.test_rate, (*test)->progress->bytes_per_s);
-    return;
+    return weigh_test(source, **test, host);
   }
   const double most = watch.test_rate > 0 ? watch.test_rate : watch.best_rate;
   if (model.awake() - watch.doubted_at < kTimeToShowSpeed || !is_under_test(job, source) ||
@@ -255,24 +269,6 @@ bool note_if_avoided(Model& model, const Host& host) {
   }
   if (is_slow) set_slow(model, host, true);
   return is_slow;
-}
-
-// A move over an uplink that is known to be slow disappoints nobody, so no path tells of it.
-void note_slow_test(const EndedMove& move) {
-  const Host& source = *move.source;
-  const Job* job = source.status->job;
-  if (job == nullptr || !job->watch.sources_in_doubt.contains(&source) || move.rate == 0 ||
-      is_slow_source(source) || source.rack() == move.destination->rack() ||
-      !is_untouched(*job, source) || !is_untouched(*job, *move.destination)) {
-    return;
-  }
-  const auto would_seem_slow = [&](const Host* host) {
-    return host->watch.slow_with.contains(source.name()) && host->rack() != source.rack() &&
-           move.rate * kMuchSlower < host->attempt().before.rate;
-  };
-  if (std::ranges::any_of(job->status->hosts, would_seem_slow)) {
-    source.watch.slow_send_rate = move.rate;
-  }
 }
 
 bool is_advancing(const Model& model, const Migration& move) {
@@ -327,7 +323,6 @@ bool can_show_speed_of(const Host& host, const Host& peer) {
 }
 
 void note_timing(Model& model, const EndedMove& move) {
-  note_slow_test(move);
   if (move.source->findings().is_slow && move.rate * kGrey >= move.source->attempt().before.rate) {
     move.source->watch.has_sent_quickly = was_never_quick(*move.source);
   }
