@@ -17,7 +17,7 @@ That list's Q1 to Q103 were not in the project, and are now [details.md](../test
 | 5 | P128: one member's word was taken | [Fixed](bugs/store-one-members-word.md). |
 | 6 | P60, P88: a roll completed with a dead guest | Fixed, as 2. |
 | 7 | A silent rack that is all patched halts a roll after an hour, and not five minutes | Not restored. The roll is held throughout, so the patch reaches no more hosts or guests, and a halt for a switch would need an operator. Q88 promises the hour. |
-| 8 | A very slow source hid slow firmware | [Fixed](bugs/jobs-slow-source-hides-firmware.md) and [across elections](bugs/rolls-hidden-speed-passes-slow-firmware.md). Open if no host has room for a test. The roll then does not widen. |
+| 8 | A very slow source hid slow firmware | [Fixed](bugs/jobs-slow-source-hides-firmware.md) and [across elections](bugs/rolls-hidden-speed-passes-slow-firmware.md). [Open](bugs/rolls-untimed-canary-passes.md) if no host has room for a test. The roll then does not widen. |
 | 9 | The store trusts its machines' memory | One member's memory decides no answer, as 5. The same damage in two members' memory still does. |
 | 10 | P92: an enrolled VM died with its old QEMU | [Fixed](bugs/libvirt-enrolled-vm-dies-with-its-old-qemu.md), [twice](bugs/libvirt-ram-keeper-ends-too-soon.md). |
 | 11 | P3: an equal digest counts as an equal page | P3 stands. The digest has 128 bits and a key that no guest knows. [The promise's page](../docs/internals/promises.md) says so. |

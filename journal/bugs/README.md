@@ -5,6 +5,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 
 ## Open (19)
 ## Open (15)
+## Open (16)
 | | |
 | --- | --- |
 | [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key starts a second job after its cell was merged |
@@ -24,6 +25,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-hung-and-vetoed-guests-stop-a-roll](rolls-hung-and-vetoed-guests-stop-a-roll.md) | a host with a hung guest and a vetoed one keeps a roll of width one from all other hosts |
 | [move-keeps-an-empty-canary-soaking](rolls-move-keeps-an-empty-canary-soaking.md) | a roll and a move wait for each other while the canary soaks empty |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
+| [rolls-untimed-canary-passes](rolls-untimed-canary-passes.md) | slow firmware passes if its guests came unwatched and no host has room for a test |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
@@ -45,6 +47,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 ## Fixed (669)
 ## Fixed (675)
 ## Fixed (684)
+## Fixed (700)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -611,8 +614,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
 | [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |
 | [rolls-job-gives-up-on-room-that-is-briefly-away](rolls-job-gives-up-on-room-that-is-briefly-away.md) | a job said "fits nowhere" of a cell that was not steady |
-| [left-out-canary-frees-its-place](rolls-left-out-canary-frees-its-place.md) | a second canary was patched while the first was down |
 | [rolls-late-firmware-silences-more-racks](rolls-late-firmware-silences-more-racks.md) | firmware that silenced racks after its canary had passed went on to every rack |
+| [left-out-canary-frees-its-place](rolls-left-out-canary-frees-its-place.md) | a second canary was patched while the first was down |
 | [rolls-merge-clears-a-bad-patch](rolls-merge-clears-a-bad-patch.md) | a patch that had halted its roll was trusted once its host had changed cells |
 | [rolls-move-and-roll-await-each-other](rolls-move-and-roll-await-each-other.md) | a roll and a move of a `never_canary` guest waited for each other |
 | [rolls-never-canary-guest-goes-to-a-canary](rolls-never-canary-guest-goes-to-a-canary.md) | a guest with `never_canary` was the first on an unproven patch |

@@ -218,7 +218,7 @@ void weigh_test(const Host& source, const Migration& test, const Host& host) {
                                                    watch.test_rate * to_seconds(kTimeToShowSpeed);
   const double most = std::max(watch.test_rate, sent_by(source));
   if (crosses_racks && is_timed && !test.was_held_back && !is_slow_source(source) &&
-      most * kMuchSlower < host.attempt().before.rate) {
+      most * kMuchSlower < kRatesVary * host.attempt().before.rate) {
     watch.slow_send_rate = most;
   }
 }
