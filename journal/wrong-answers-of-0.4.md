@@ -30,7 +30,7 @@
 | | **Run** |
 | A define on a waiting copy stays behind | Real: [define-on-a-waiting-copy](bugs/libvirt-define-on-a-waiting-copy.md) |
 | A bricked host is not blamed in an outage of its rack | Not so. It is blamed once its rack is back, also by a new leader: `FaultySwitches.AHostThatIsBrickedInAnOutageIsBlamedOnItsPatchOnceItsRackIsBack`, under fake time |
-| A slow uplink is put down to its hosts | Real. Fixed [for the planner](bugs/jobs-starved-uplink.md) and [for a roll](bugs/rolls-slow-uplink-fails-a-sound-host.md). A concern still names the hosts |
+| A slow uplink is put down to its hosts | Real. Fixed [for the planner](bugs/jobs-starved-uplink.md) and partly [for a roll](bugs/rolls-slow-uplink-fails-a-sound-host.md). A concern still names the hosts |
 | A restored roll misjudges reboots | A host that is heard late [is not failed](open-leads.md#settled). That a crash before a planned reboot is forgiven was not run |
 | `ferry-check-config` misses a drop-in's flags | Real. Given an `agent.toml` with no `memory-mib`, it exits with 2 and names that option. [Fixed](bugs/config-check-overlooks-a-drop-in.md) |
 | A restored roll misjudges reboots | A host that is heard late [is not failed](open-leads.md#settled). Nor is [a crash before a planned reboot](open-leads.md#settled-about-the-api) forgiven |

@@ -33,7 +33,7 @@ def check():
         time.sleep(2)
     fleet.boot("b", "r1h0", 4, more={"host_selector": "rack=r1"}, accesses_per_s=20)
     WORKS.touch()
-    roll = fleet.roll(["r0h0", "r0h1", "r1h0"], soak_s=600, max_hosts_down=1)
+    fleet.roll(["r0h0", "r0h1", "r1h0"], soak_s=600, max_hosts_down=1)
     until(lambda: fleet.flashes, "the canary", 60)
     if within(20, lambda: fleet.flashes[1:]):
         return (
