@@ -505,4 +505,33 @@ Both replacements await an independent check.
 - Three in ten crashes of an agent now clear its digests, as the review above asked.
 ## One kind of hardware at a time
 `Rolls.EachKindOfHardwareHasItsOwnCanaryAndWidensOnlyOnProvenHosts` expected two kinds' canaries at once, which [breaks P70](bugs/rolls-each-kind-has-a-canary-at-once.md).
-It has the same fleet and times, and now expects exactly 1, 4 and 11 patched hosts, where it expected 2 and 6. This has yet to be checked independently.
+It has the same fleet and times, and now expects exactly 1, 4 and 11 patched hosts, where it expected 2 and 6.
+
+## A review of the tests changed with the fixes of cells, rolls and real VMs
+An independent check, by a model, read the changes, and ran nothing.
+It compared them with `28729a6`. No time limit of an old case was widened, and no case that passed there is now marked `open`.
+
+These are weaker or narrower:
+- Q88 has a new excuse: a lone rack that had an outage before it was patched may now flap for ever without halting the roll. So firmware that makes only that rack flap is never caught. [The bug's note](bugs/rolls-faulty-switch-halts-a-roll-later.md) owns this cost, but it is a promise that was loosened. The smallest mend is to end the excuse at `--patch-deadline-s`, or else to list it among the known limits.
+- The fleet's list now shows a host once, so a wait for a host "to be in one cell alone" that reads this list can no longer see a second cell that keeps it. Those waits should use `cells_with`. They are in `cordon_is_lost_while_files_differ`, `cordon_is_lost_while_a_cell_is_merged`, `cordon_stays_in_the_old_cell`, `labels_stay_in_the_old_cell`, `failed_patch_stays_in_the_old_cell`, `retried_failure_stays_in_the_old_cell`, `host_changes_cell_and_orders_are_lost`, `old_death_returns_with_a_host`, `retired_host_is_never_heard_in_another_cell`, `repeated_uncordon_opens_a_host_in_its_new_cell`, `slip_in_hosts_file_erases_a_cordon`, `slip_in_hosts_file_gives_a_name_twice` and `unlisted_host_brings_back_old_guests`. The recorder's `wrong_cell` should ask each cell too.
+- When the second rule for withdrawals was undone, four cases became `open` again, as they were at `28729a6`. The newer `restart_lets_a_withdrawn_token_back` was deleted, though its token still gets back in. It should stay as an open case, with its first refusal as a verdict and not an assertion, so that the next attempt must pass it.
+
+These new scripts depend on the machine's speed, and could fail now and then:
+- `enrolment_that_worked_exits_with_1` freezes an agent, and then asserts that its guest is still `creating` after another domain has been enrolled. That races with the host being called silent, and more so now that an enrolment first asks each host for a fresh census. It should hold that enrolment while the agent stays in touch.
+- `faulty_switch_halts_a_roll_later` has a patience of 15 s, and `hold_for_a_pilot_never_ends` has one of 5 s for a first roll that must complete. A slow return of a host can use up either.
+- `slow_last_source_halts_a_roll` and `slow_uplink_fails_a_sound_host` need sound paths to measure as quick, which a starved machine may not give.
+- `merge_clears_a_bad_patch` and `future_date_undoes_later_withdrawals` sleep for 2 or 3 s where they should wait for a state.
+- `migrated_domain_is_called_lost namesake` allows 3 s for the verdict. `guest_returns_from_deletion_unannounced`, `cordon_in_the_new_cell_admits_a_guest uncordon` and `enrolment_keeps_a_passing_refusal` allow about 5 s for what must happen.
+
+These were accepted:
+- `Rolls.EachKindOfHardwareHasItsOwnCanaryAndWidensOnlyOnProvenHosts` expected two canaries at once, against P70. It has three exact counts where it had two.
+- `member_needs_more_than_four_databases` was wrong to hold every member against the first one's database. Its limit and workload are the same, and a checkpoint must now also cover what was written. Its note reports four runs in 24 under heavy load whose store was not whole in time, which is unexplained.
+- `init_stops_updating_a_client_file old` contradicted another case. It still demands the exact list, and now also the warning.
+- The four scenes that ask each cell through `cells_with` keep their verdicts.
+- night.test.ts was wrong to take the first lost guest for the split one. It now demands exactly one lost move. Its slow uplink and the test guest's record in /dev/shm change no assertion.
+- `withheld_proof_is_shown_too_soon off`, `source_called_dead_can_never_be_emptied`, `init_drops_an_added_controller`, `repeated_uncordon_opens_a_host_in_its_new_cell`, the lab's `leftovers` and the last wait of `FullCells` are stricter.
+- The recorder, the rules and their lies gained enrolments, and judge created guests as before. The libvirt relay now also passes files.
+- `dead_keeper_lets_a_change_in` waits longer, and is `open`, only in its new form `agent`. The other scripts and unit tests only gained forms, cases or comments.
+
+Afterwards Q88 got its old words back, and that excuse became a known issue. The waits for one cell alone now ask each cell, in the scripts and in the recorder. Those edits have had no further review.
+`enrolment_that_worked_exits_with_1` now holds the command and not a host. It fails on the old programs, and passed ten runs. The waits of 3 and 5 s for a verdict or an event were made patient.

@@ -250,3 +250,7 @@ That run had two failures, both mended in `2d74e8e`: the fuzzer `forwarding` did
 - At `e996f9b` one test failed, for [a race in the agent](bugs/agent-report-races-with-a-flush.md). We stopped the run in its scenarios.
 - At `920df4f` no test had failed when we stopped the run, to undo [a fix that had caused a worse bug](open-leads.md#a-loss-whose-host-is-away-at-a-restore).
 - At `0f0fc9e`, `test_sighup_brings_new_tokens_and_certificates` and the audit's drills failed, since [a fix](bugs/keys-fresh-copy-undoes-a-withdrawal.md) refused a new token until every controller had it. That fix was undone, and their stage then passed. The whole suite was not run again.
+
+## A fourth refusal
+*2027-01-09* CI refused `28729a6` for [one reproducer](bugs/suite-members-databases-differ.md). Runs under load then found [a unit test](bugs/suite-record-on-a-disk-adds-waits.md) and [a browser's test](bugs/suite-dashboards-job-ends-too-soon.md) that could fail too.
+test_package.py's fixture also failed twice at a load average of over 150, once by its limit of 120 s for building the package. That build took about 80 s at a load of 130.

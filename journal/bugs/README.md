@@ -4,8 +4,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
 ## Open (19)
-## Open (15)
-## Open (16)
 | | |
 | --- | --- |
 | [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key starts a second job after its cell was merged |
@@ -22,7 +20,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
-| [rolls-hung-and-vetoed-guests-stop-a-roll](rolls-hung-and-vetoed-guests-stop-a-roll.md) | a host with a hung guest and a vetoed one keeps a roll of width one from all other hosts |
 | [move-keeps-an-empty-canary-soaking](rolls-move-keeps-an-empty-canary-soaking.md) | a roll and a move wait for each other while the canary soaks empty |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
 | [rolls-untimed-canary-passes](rolls-untimed-canary-passes.md) | slow firmware passes if its guests came unwatched and no host has room for a test |
@@ -40,16 +37,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (703)
-## Fixed (691)
-## Fixed (687)
-## Fixed (677)
-## Fixed (673)
-## Fixed (669)
-## Fixed (675)
-## Fixed (684)
-## Fixed (700)
-## Fixed (699)
+## Fixed (713)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -608,8 +596,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-halt-for-what-the-patch-did-not-do](rolls-halt-for-what-the-patch-did-not-do.md) | a planned reboot, or the last patch's harm, halted a sound roll |
 | [rolls-harm-holds-only-some-rolls](rolls-harm-holds-only-some-rolls.md) | a roll flashed on although its patch had done harm elsewhere |
 | [rolls-hidden-speed-passes-slow-firmware](rolls-hidden-speed-passes-slow-firmware.md) | slow firmware passed if nobody had timed its host |
-| [host-called-dead-keeps-its-turn](rolls-host-called-dead-keeps-its-turn.md) | a roll patched a second canary when a host came back from the dead |
 | [rolls-hold-for-a-pilot-never-ends](rolls-hold-for-a-pilot-never-ends.md) | a hold for another roll's host never became a halt |
+| [host-called-dead-keeps-its-turn](rolls-host-called-dead-keeps-its-turn.md) | a roll patched a second canary when a host came back from the dead |
 | [rolls-host-changes-cell](rolls-host-changes-cell.md) | a roll forgot a canary that changed cells, and a patch that failed meanwhile |
 | [rolls-hung-and-vetoed-guests-stop-a-roll](rolls-hung-and-vetoed-guests-stop-a-roll.md) | a host with a hung guest and a vetoed one kept a roll of width one from all other hosts |
 | [rolls-hung-guest-stops-a-narrow-roll](rolls-hung-guest-stops-a-narrow-roll.md) | one hung guest kept a roll of width one from all other hosts |

@@ -11,6 +11,6 @@ That excuse ends while a second rack that is all patched has outages too. A firs
 
 **What is left.** A rack that first flaps when all of it has the patch looks just like bad firmware, and halts the roll, as Q88 says. So does one with fewer than three hosts.
 
-**Cost.** Firmware that makes only such a rack flap does not halt the roll.
+**Cost.** Firmware that makes only such a rack flap does not halt the roll. That breaks Q88, which stands, so it is a known issue. To end the excuse at the patch's deadline has not been tried.
 
 **Test.** `faulty_switch_halts_a_roll_later`, `one_outage_excuses_flapping_firmware`, and `FaultySwitches.OneThatFailedBeforeItsRackWasPatchedHaltsNoRollAfterwards`.
