@@ -155,7 +155,9 @@ void load_trial_hosts(Model& model, const Job& job, Layout& layout, Index index,
       continue;
     if (host->report->hypervisor().probing()) return;
     const bool in_service = host->status->takes_guests || host->status->reopening;
-    const auto stays = [](const auto& image) { return image.state() == image.RUNNING; };
+    const auto stays = [](const auto& image) {
+      return image.state() == image.RUNNING || is_kept(image.state());
+    };
     on_trial.push_back({.host = host->index_in_plan,
                         .memory_pages = in_service ? host->status->recorded.memory_pages : 0,
                         .guests = guests_on_or_bound_for(*host),
