@@ -254,3 +254,4 @@ That run had two failures, both mended in `2d74e8e`: the fuzzer `forwarding` did
 ## A fourth refusal
 *2027-01-09* CI refused `28729a6` for [one reproducer](bugs/suite-members-databases-differ.md). Runs under load then found [a unit test](bugs/suite-record-on-a-disk-adds-waits.md) and [a browser's test](bugs/suite-dashboards-job-ends-too-soon.md) that could fail too.
 test_package.py's fixture also failed twice at a load average of over 150, once by its limit of 120 s for building the package. That build took about 80 s at a load of 130.
+A run of the whole suite at `6c5977a` was stopped in its linters, with no failure, to take [one more fix](bugs/rolls-canary-awaits-a-kept-images-room.md).
