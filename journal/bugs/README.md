@@ -37,8 +37,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (713)
-## Fixed (704)
+## Fixed (714)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -572,8 +571,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-bad-patch-is-cleared-without-proof](rolls-bad-patch-is-cleared-without-proof.md) | a bad or untried patch was trusted again with no new evidence |
 | [rolls-booked-move-restarts-a-notice](rolls-booked-move-restarts-a-notice.md) | each hold of a roll started a guest's notice again |
 | [rolls-busy-cell-loses-its-course](rolls-busy-cell-loses-its-course.md) | a job that had passed its rehearsal failed half way in a busy cell |
-| [rolls-canary-cancelled-under-0-4](rolls-canary-cancelled-under-0-4.md) | the canary of a roll that was cancelled under 0.4 got `never_canary` guests |
 | [canary-awaits-a-kept-images-room](rolls-canary-awaits-a-kept-images-room.md) | a roll waited for ever for room on its canary |
+| [rolls-canary-cancelled-under-0-4](rolls-canary-cancelled-under-0-4.md) | the canary of a roll that was cancelled under 0.4 got `never_canary` guests |
 | [rolls-canary-is-discarded-as-its-guest-arrives](rolls-canary-is-discarded-as-its-guest-arrives.md) | a late report cost a canary its soak |
 | [rolls-canary-is-proven-by-a-suspended-vm](rolls-canary-is-proven-by-a-suspended-vm.md) | a VM that executed nothing proved a canary |
 | [rolls-canary-of-one-kind-loses-its-place](rolls-canary-of-one-kind-loses-its-place.md) | a second canary was patched if the hosts had kinds of hardware |
