@@ -24,7 +24,7 @@ That list's Q1 to Q103 were not in the project, and are now [details.md](../test
 | 12 | P78: a revoked move finishes only over a direct path | P78 stands: the move waits, as every move did in 0.3, and is not dropped. Sentence mended. |
 | 13 | P94: a clone with its board's UUID | P94 is stricter than in 0.3. Such a clone has all by which Ferry knows a machine, and stays a limit. |
 | 14 | P134: a confirmed `autostart --disable` was lost | [Fixed on a source](bugs/libvirt-autostart-gaps.md). Open for one call as a VM arrives, and a known issue again. |
-| 15 | P6, P30: a restore doubted a loss | [Fixed](bugs/status-restore-doubts-a-loss.md) where a host or the backup has the loss. [Open](bugs/status-restore-erases-a-leaving-guests-loss.md) if a moving guest's host returns only after the restore. |
+| 15 | P6, P30: a restore doubted a loss | [Fixed](bugs/status-restore-doubts-a-loss.md) where a host or the backup has the loss, also [for a guest that was moving](bugs/status-restore-erases-a-leaving-guests-loss.md). |
 | 16 | P5: 13 s after a black hole on a thin link | P5 stands. [Fixed](bugs/transport-black-hole-on-a-thin-link.md). |
 | 17 | P43: a domain can start after "safe" | Not weaker: 0.3 saw no such domain at all. The answer is withdrawn (Q45). Ferry can't stop root from starting a VM. |
 | 18 | Hybrid mode needs Linux 6.12, and not 6.7 | Not restored, since it guards P3. Such a VM still moves, by post-copy (Q58). |
@@ -47,10 +47,10 @@ That list's Q1 to Q103 were not in the project, and are now [details.md](../test
 | 15 | P139 in a container with no seccomp filter | [Fixed](bugs/store-no-keeper.md): the member refuses to start. |
 | 16 | P119 after a controller's reboot | Fixed, as 19 above. |
 | 17 | P84: a hold for another roll's host never becomes a halt | [Fixed](bugs/rolls-hold-for-a-pilot-never-ends.md). |
-| 18 | A flapping switch halts a roll if its rack is all patched | [Fixed](bugs/rolls-faulty-switch-halts-a-roll-later.md) if that switch failed once while the rack had an unpatched host. If not, it looks just like bad firmware, and Q88 promises the halt. |
+| 18 | A flapping switch halts a roll if its rack is all patched | [Fixed](bugs/rolls-faulty-switch-halts-a-roll-later.md) if that switch failed once while the rack had an unpatched host. If not, it looks just like bad firmware, and Q88 promises the halt. Open: after such a failure, firmware that makes only that rack flap holds the roll, and never halts it. |
 | 19 | P70 against a canary for each kind, and an empty soak | An empty canary no longer lets a roll widen, unless no guest may ever go to that kind. The kinds are [tried one after another](bugs/rolls-each-kind-has-a-canary-at-once.md). |
-| 20 | P143: a sparse guest's later pages | [Fixed](bugs/memory-moved-guest-grows-and-kills-a-resident.md) against other guests. [Open](bugs/memory-other-program-takes-a-sparse-guests-room.md) against other programs. |
-| 21 | Shared pins arrived on a dedicated CPU | [Fixed](bugs/libvirt-shared-pins.md). Open for the CPUs of a domain outside Ferry. |
+| 20 | P143: a sparse guest's later pages | [Fixed](bugs/memory-moved-guest-grows-and-kills-a-resident.md) against other guests. [Fixed](bugs/memory-other-program-takes-a-sparse-guests-room.md) against other programs, but [open](bugs/memory-other-program-takes-an-overcommitted-guests-room.md) with `overcommit`. |
+| 21 | Shared pins arrived on a dedicated CPU | [Fixed](bugs/libvirt-shared-pins.md). So is [the case of a domain outside Ferry](bugs/libvirt-arrival-takes-an-unknown-domains-cpu.md). |
 | 22 | "You can go back" | The package refuses where 0.3 would harm a guest. Sentence mended. |
 | 23 | "A stop of 100 ms" | The README no longer says so. |
 | 24 | A job that demands hybrid mode "waits" for an enrolled VM | The planner takes that VM as one that can't move. Sentence mended. |
