@@ -43,3 +43,13 @@ Pure post-copy and real VMs were not timed.
 | its stall for each guest, s | 0.71 | 0.67 |
 | its slowest resume, s | 0.08 | 0.08 |
 | its CPU, s for each GiB | 7.6 | 7.5 |
+
+## The fixes of cells, rolls and real VMs
+`202b616` and `7c57dfa` ran in the same way, with `--from-round 9411`.
+
+| median (range) | `202b616` | `7c57dfa` |
+| --- | --- | --- |
+| hybrid main job: time, s | 81.0 (78.3 to 86.6) | 76.6 (76.2 to 77.2) |
+| its stall for each guest, ms | 4.2 | 4.3 |
+| `linux-one-guest`, `vm-ferry`: blackout, ms | 34.7 (34.4 to 46.6) | 40.4 (32.7 to 40.4) |
+| its client's longest wait, ms | 262 | 256 |

@@ -1,6 +1,6 @@
 # B49: with both agents running 8% of the time, out of phase, a resume took over 10 s
 
-**Partly fixed.** After a cut, a resume is at its floor: both agents must get the CPU every 3.3 s. To leave a hung stream in time, they need it about every second. The last section is today's, and the rest is as 0.4 left it.
+**Partly fixed.** After a cut, a resume is at its floor: both agents must get the CPU every 3.3 s. To leave a hung stream in time, they need it [about every 2 s](transport-late-host-keeps-a-hung-stream.md). The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** A check from outside, of version 0.2.
 
@@ -52,7 +52,7 @@ The destination may wait a period to see the heal, and each flight waits half a 
 | 2 | over 25 | 20.5 |
 | 3 | over 25 | over 25 |
 
-By the code, each stop of the agent renews its lanes' patience, so the channel is never given up for silence. And a probe counts that stop against its 1.5 s, as a dial once did. No fix has been tried.
+By the code, each stop of the agent renews its lanes' patience, so the channel is never given up for silence. And a probe counts that stop against its 1.5 s, as a dial once did. The first has since been fixed, and the second has not been tried.
 
 By the code too, these rarer resumes still take one to three periods more: a pre-copy whose agent has restarted or whose other end is of 0.4, and an idle guest whose dirty sync has not begun.
 

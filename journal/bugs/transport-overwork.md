@@ -1,6 +1,6 @@
 # transport-overwork: hosts with many moves and too little CPU made themselves slower still
 
-**Partly fixed.** An agent with 20 moves now keeps promise 4 with a fortieth of a core, but not with a sixtieth. The last section is today's, and the rest is as 0.4 left it.
+**Partly fixed.** An agent with 20 moves now keeps promise 4 with a twenty-eighth of a core, [not always with a fortieth](transport-late-host-keeps-a-hung-stream.md), and not with a sixtieth. The last section is today's, and the rest is as 0.4 left it.
 
 **Found by.** CI, on a VM whose host was taking much of its CPU time.
 

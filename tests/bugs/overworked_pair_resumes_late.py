@@ -6,11 +6,11 @@ of them has its own. PARTS is the number of those. With `cut`, the path is cut a
 """
 
 import os
-import random
 import subprocess
 import sys
 import time
 
+import own_core
 from fleet import MODE, main, within
 
 from tests.integration.rigs.agents import Agents
@@ -18,16 +18,16 @@ from tests.integration.rigs.agents import Agents
 MOVES = 20
 PARTS = int(os.environ.get("PARTS", 20))
 WATCH_S = 30
+CORE = own_core.take()
 
 
 def starve(hosts):
-    core = {random.choice(sorted(os.sched_getaffinity(0)))}
     for _ in range(PARTS - len(hosts)):
         loop = subprocess.Popen(["sh", "-c", "while :; do :; done"], start_new_session=True)
-        os.sched_setaffinity(loop.pid, core)
+        os.sched_setaffinity(loop.pid, CORE)
     for host in hosts:
         for thread in os.listdir(f"/proc/{host.process.pid}/task"):
-            os.sched_setaffinity(int(thread), core)
+            os.sched_setaffinity(int(thread), CORE)
 
 
 def check():

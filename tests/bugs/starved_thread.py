@@ -4,8 +4,11 @@ import os
 import subprocess
 import sys
 
+import own_core
+
 sys.path.insert(0, os.getcwd())
 
+CORE = own_core.take()
 _BUSY = "import time\nprint(flush=True)\nend = time.time() + 3\nwhile time.time() < end: pass"
 
 
@@ -21,13 +24,11 @@ subprocess.Popen = _InOurSession
 
 def starve(thread):
     """For the next three seconds, that thread is last in the queue of one busy core."""
-    cores = sorted(os.sched_getaffinity(0))
-    core = {cores[os.urandom(1)[0] % len(cores)]}
     hogs = [
         subprocess.Popen([sys.executable, "-c", _BUSY], stdout=subprocess.PIPE) for _ in range(8)
     ]
     for hog in hogs:
         hog.stdout.readline()
-        os.sched_setaffinity(hog.pid, core)
-    os.sched_setaffinity(thread, core)
+        os.sched_setaffinity(hog.pid, CORE)
+    os.sched_setaffinity(thread, CORE)
     os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))

@@ -49,6 +49,48 @@ TEST(DestinationChannel, BothEndsWaitLongerWhileEitherIsOverworked) {
   }
 }
 
+TEST(DestinationChannel, AHostWhoseEveryTimerIsLateStillGivesUpASilentChannel) {
+  testing::Pair pair(testing::Pair::order_for(4096));
+  ASSERT_TRUE(pair.run_until([&](const testing::Packet&) { return pair.runs_on_destination; }));
+  for (Duration waited{}; waited < 8s; waited += 600ms) {
+    pair.source->on_overworked(pair.now + waited);
+    pair.source->poll(pair.now + waited);
+    EXPECT_TRUE(waited >= 6s || pair.source_record.pauses == 0);
+  }
+  EXPECT_EQ(pair.source_record.pauses, 1U);
+}
+
+TEST(DestinationChannel, AnOverworkedMoveThatWaitsForItsTurnPingsOnceHeartbeatsCease) {
+  testing::Pair pair(testing::Pair::order_for(4096));
+  pair.source->hold_handover(true);
+  pair.run(1s);
+  pair.source->on_overworked(pair.now);
+  pair.destination->on_overworked(pair.now);
+  pair.run(1s);
+  const auto has_pinged = [&] {
+    return std::ranges::any_of(pair.packets, [](const testing::Packet& packet) {
+      return packet.to == wire::SOURCE && packet.message.has_ping();
+    });
+  };
+  pair.wait(500ms);
+  EXPECT_FALSE(has_pinged());
+  pair.wait(2s);
+  EXPECT_TRUE(has_pinged());
+}
+
+TEST(DestinationChannel, AHostThatWasStoppedGetsTimeToReadAfterEachStop) {
+  testing::Pair pair(testing::Pair::order_for(4096));
+  ASSERT_TRUE(pair.run_until([&](const testing::Packet&) { return pair.runs_on_destination; }));
+  for (const Duration stop : {60s, 120s}) {
+    pair.source->poll(pair.now + stop);
+    pair.source->poll(pair.now + stop + 400ms);
+    for (uint32_t lane = 0; lane < kMaxLanes; ++lane) {
+      pair.source->on_bytes({pair.source->epoch(), lane}, pair.now + stop + 400ms);
+    }
+  }
+  EXPECT_EQ(pair.source_record.pauses, 0U);
+}
+
 TEST(DestinationChannel, AnOverworkedHostKeepsADialThatMayBeWaitingForItsTurn) {
   constexpr uint64_t kPages = 8;
   for (const bool overworked : {false, true}) {

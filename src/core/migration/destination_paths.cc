@@ -59,10 +59,14 @@ void Destination::on_lane_failed(LaneId lane, std::string_view reason, Time now)
   Side::on_lane_failed(lane, reason, now);
 }
 
-Pinger::Awaited Destination::awaited() const {
+Pinger::Awaited Destination::awaited(Time now) const {
   const auto* agreed = std::get_if<Agreed>(&channel_);
   if (puller_.pages_in_flight(kUrgentLane) > 0) return Pinger::Awaited::kFault;
   if (puller_.awaits_answers()) return Pinger::Awaited::kBulk;
+  // Promise 4: after the whole of an overworked host's patience, a handshake would come too late.
+  if (patience().is_only_overworked(now) && misses_heartbeats(now)) {
+    return Pinger::Awaited::kMessage;
+  }
   // Before the source says to proceed, it may be waiting for its turn, and owes us nothing.
   const bool owed =
       agreed == nullptr || map_ || !has_all_lanes() || !pinger_.proved() ||
@@ -119,7 +123,7 @@ void Destination::take_probe(const PathFinder::Choice& choice, Time now) {
 }
 
 void Destination::watch_progress(Time now) {
-  const Pinger::Awaited owed = awaited();
+  const Pinger::Awaited owed = awaited(now);
   pinger_.set_congested(is_congested(now));
   pinger_.set_starved(puller_.window().is_starved() && installed_at_);  // a first page comes soon
   if (has_lane(kUrgentLane) && !puller_.installs_urgent_answer()) {

@@ -34,7 +34,8 @@ void Side::count_pause() {
 }
 
 void Side::on_bytes(LaneId lane, Time now) {
-  if (is_current(lane) && has_lane(lane.index)) lanes_[lane.index]->heard_at = now;
+  if (!is_current(lane) || !has_lane(lane.index)) return;
+  lanes_[lane.index] = Lane{.heard_at = now, .sent_at = lanes_[lane.index]->sent_at};
 }
 
 void Side::on_lane_failed(LaneId lane, std::string_view reason, Time now) {
@@ -75,20 +76,38 @@ Effects Side::poll(Time now) {
 
 // A bulk lane gets twice as long. It loses more packets on a full link, and no vCPU waits for it
 // while the urgent lane works.
-Time Side::give_up_at(uint32_t lane) const {
+Duration Side::usual_limit(uint32_t lane) const {
+  return settings_.silence_limit * (lane == kUrgentLane ? 1 : 2);
+}
+
+Time Side::silent_at(uint32_t lane) const {
   const Time heard_at = lanes_[lane]->heard_at;
-  const Duration least = settings_.silence_limit * (lane == kUrgentLane ? 1 : 2);
-  return heard_at + std::max(least, patience_.silence_limit(heard_at));
+  return heard_at + std::max(usual_limit(lane), patience_.silence_limit(heard_at));
+}
+
+Time Side::give_up_at(uint32_t lane) const {
+  return std::max(silent_at(lane), lanes_[lane]->spared_until);
+}
+
+bool Side::misses_heartbeats(Time now) const {
+  return has_lane(kUrgentLane) && now >= lanes_[kUrgentLane]->heard_at + usual_limit(kUrgentLane);
+}
+
+// We were not running ourselves, so the peer's frames may be waiting unread. An overdue lane gets
+// that time only once, or a host that is always late would never leave a hung stream.
+void Side::spare(uint32_t index, Time now) {
+  Lane& lane = *lanes_[index];
+  if (std::exchange(lane.was_overdue, now >= silent_at(index))) return;
+  lane.spared_until = now + usual_limit(index) - settings_.silence_limit / 2;
 }
 
 void Side::watch_lanes(Time now) {
   const Duration heartbeat_interval = patience_.heartbeat_interval(polled_at_);
-  // If we were not running ourselves, the peer's frames may be waiting unread.
   const bool we_stalled = now - polled_at_ > 2 * heartbeat_interval;
   for (uint32_t index = 0; index < kMaxLanes; ++index) {
     std::optional<Lane>& lane = lanes_[index];
     if (!lane) continue;
-    if (we_stalled) lane->heard_at = std::max(lane->heard_at, now - settings_.silence_limit / 2);
+    if (we_stalled) spare(index, now);
     if (now >= give_up_at(index)) return close_channel(kSilence, now);
     if (now - lane->sent_at >= heartbeat_interval) {
       send(index, now).message.mutable_heartbeat()->set_ration_bytes_per_s(ration(now));

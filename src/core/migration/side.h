@@ -92,6 +92,7 @@ class Side {
   void open_channel(Epoch epoch);
   void attach_lane(uint32_t index, Time now);
   transport::Patience& patience() { return patience_; }
+  const transport::Patience& patience() const { return patience_; }
   // From here on, losing the channel counts as a pause.
   void mark_established();
   void close_channel(std::string_view reason, Time now);
@@ -105,6 +106,8 @@ class Side {
   // A guest is handed over only on the best path, because it is safe on the source meanwhile.
   bool may_hand_over() const;
   bool has_lane(uint32_t index) const { return open_ && lanes_[index].has_value(); }
+  // The urgent lane has been silent for the usual limit, and is kept only out of patience.
+  bool misses_heartbeats(Time now) const;
 
   // Queues a Send effect. The caller fills in its message through the reference, which is valid
   // until the next effect.
@@ -129,9 +132,15 @@ class Side {
   struct Lane {
     Time heard_at;
     Time sent_at;
+    // Since it was last heard: see spare().
+    Time spared_until;
+    bool was_overdue = false;
   };
 
+  Duration usual_limit(uint32_t lane) const;
+  Time silent_at(uint32_t lane) const;
   Time give_up_at(uint32_t lane) const;
+  void spare(uint32_t index, Time now);
   void watch_lanes(Time now);
   void count_pause();
 
