@@ -37,7 +37,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (714)
+## Fixed (716)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -734,9 +734,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-members-databases-differ](suite-members-databases-differ.md) | a reproducer waited for a checkpoint that could never be so large |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
 | [suite-record-on-a-disk-adds-waits](suite-record-on-a-disk-adds-waits.md) | a unit test's guest counted waits for its own record |
+| [suite-scenes-share-a-core](suite-scenes-share-a-core.md) | two scenes loaded the same core, and one failed |
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
 | [black-hole-for-bulk-lanes-is-never-left](transport-black-hole-for-bulk-lanes-is-never-left.md) | a split guest stayed on a path that dropped its bulk lanes' large packets |
 | [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
+| [transport-late-host-keeps-a-hung-stream](transport-late-host-keeps-a-hung-stream.md) | a pre-copy that waited for its turn could stay on a hung stream for ever |
 | [restart-forgets-a-moves-route](transport-restart-forgets-a-moves-route.md) | a restarted destination dialled only what its first order had named |
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
 | [slow-forwarders-are-never-replaced](transport-slow-forwarders-are-never-replaced.md) | a split guest took turns among three slow forwarders |
