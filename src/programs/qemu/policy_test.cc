@@ -58,6 +58,12 @@ TEST_F(Policy, EveryReasonIsGivenAtOnce) {
                           HasSubstr("'interface:hostdev'"), HasSubstr("/home/web.raw")));
 }
 
+TEST_F(Policy, AQedDiskMustBeReadOnly) {
+  const std::string disk = "<disk><driver type='qed'/><source file='/var/a'/>";
+  EXPECT_THAT(with_device(disk + "</disk>"), ElementsAre(HasSubstr("QED")));
+  EXPECT_THAT(with_device(disk + "<readonly/></disk>"), IsEmpty());
+}
+
 TEST_F(Policy, NoFileOutsideTheHostsFoldersCanBeNamed) {
   for (const char* inside : {
            "<os><kernel>/etc/shadow</kernel></os>",
