@@ -24,10 +24,11 @@ bool has_block_job(Qmp& qemu) {
   return !items_at(qemu.call("query-block-jobs").value_or(nullptr), "").empty();
 }
 
-std::vector<std::string> top_nodes(Qmp& qemu) {
+Result<std::vector<std::string>> top_nodes(Qmp& qemu) {
+  const Result<Json> listed = qemu.call("query-block");
+  if (!listed) return fail(listed.error());
   std::vector<std::string> nodes;
-  const Json listed = qemu.call("query-block").value_or(nullptr);
-  for (const Json& drive : items_at(listed, "")) {
+  for (const Json& drive : items_at(*listed, "")) {
     nodes.push_back(text_at(drive, "/inserted/node-name"));
   }
   std::erase(nodes, "");

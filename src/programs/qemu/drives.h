@@ -10,7 +10,7 @@ constexpr const char* kHasBlockJob = "a block job is at work on one of its disks
 
 bool has_block_job(Qmp& qemu);
 // The node that each drive writes to. A snapshot or a hot-plug changes these.
-std::vector<std::string> top_nodes(Qmp& qemu);
+Result<std::vector<std::string>> top_nodes(Qmp& qemu);
 // Those of them that the VM may write.
 Result<std::vector<std::string>> writable_nodes(Qmp& qemu);
 // Fails unless the storage has taken all that was written to these nodes. QEMU's own migration

@@ -15,7 +15,7 @@ Result<> Vm::prepare_to_load() {
   }
   if (Result<> seen = domain_.flush().note_tpm_file(qemu_.pid()); !seen) return seen;
   disk_sizes_ = drives::sizes(qmp_);
-  offered_nodes_ = drives::top_nodes(qmp_);
+  if (Result<> noted = note_offered_nodes(); !noted) return noted;
   if (const Result<> set = leave_ram_out(true); !set) return set;
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
@@ -52,7 +52,7 @@ Result<> Vm::load_state(std::string_view stream) {
   if (!trailer) return fail(trailer.error());
   if (trailer->domain_digest() != domain_.offered_digest()) return fail(kChangedSinceOffer);
   if (!std::ranges::equal(trailer->disk_sizes(), disk_sizes_)) return fail(kResizedSinceOffer);
-  if (drives::top_nodes(qmp_) != offered_nodes_) return fail(kChangedSinceOffer);
+  if (const Result<> same = check_offered_nodes(); !same) return same;
   if (const Result<> up = domain_.check_bridges(); !up) return up;
   if (const std::string disk = domain_.disks().find_locked(true); !disk.empty()) {
     return fail(disk + " is being written by another VM");

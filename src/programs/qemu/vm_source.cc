@@ -63,7 +63,9 @@ Result<std::string> Vm::describe() {
   if (const Result<> free = is_held ? Result<>() : check_blockers(); !free)
     return fail(free.error());
   if (!is_held) disk_sizes_ = drives::sizes(qmp_);
-  if (!is_held) offered_nodes_ = drives::top_nodes(qmp_);
+  if (const Result<> noted = is_held ? Result<>() : note_offered_nodes(); !noted) {
+    return fail(noted.error());
+  }
   if (!is_held) facts_ = SourceFacts::gather(qmp_);
   description->facts = facts_.text();
   return description->text();
@@ -115,7 +117,7 @@ Result<> Vm::hand_over() {
   // given up.
   const auto is_suspended = [this] { return status().suspended(); };
   if (const Result<> locked = libvirt_.lock(is_suspended); !locked) return locked;
-  if (drives::top_nodes(qmp_) != offered_nodes_) return fail(kChangedSinceOffer);
+  if (const Result<> same = check_offered_nodes(); !same) return same;
   if (drives::sizes(qmp_) != disk_sizes_) return fail(kResizedSinceOffer);
   if (const Result<> free = check_blockers(); !free) return free;
   if (const Result<> copied = bitmaps_.make(qmp_); !copied) return copied;

@@ -153,8 +153,9 @@ Result<std::string> EnrolledVm::describe() {
     return fail("its memory has changed since it was enrolled");
   }
   description->facts = SourceFacts::gather(monitor_).text();
-  offer_ = {std::move(*blocks), drives::top_nodes(monitor_), drives::sizes(monitor_),
-            description->text()};
+  Result<std::vector<std::string>> nodes = drives::top_nodes(monitor_);
+  if (!nodes) return fail(nodes.error());
+  offer_ = {std::move(*blocks), std::move(*nodes), drives::sizes(monitor_), description->text()};
   return offer_->text;
 }
 
@@ -204,8 +205,10 @@ Result<Description> EnrolledVm::guard() {
   if (!description) return description;
   if (const Result<> movable = life_.look(); !movable) return fail(movable.error());
   silence_.on_answer();
-  if (drives::top_nodes(monitor_) != offer_->nodes ||
-      drives::sizes(monitor_) != offer_->disk_sizes || libvirts_state() != VIR_DOMAIN_PMSUSPENDED) {
+  const Result<std::vector<std::string>> nodes = drives::top_nodes(monitor_);
+  if (!nodes) return fail(nodes.error());
+  if (*nodes != offer_->nodes || drives::sizes(monitor_) != offer_->disk_sizes ||
+      libvirts_state() != VIR_DOMAIN_PMSUSPENDED) {
     return fail(kChangedSinceOffer);
   }
   return description;
