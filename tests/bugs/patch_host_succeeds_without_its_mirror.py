@@ -21,6 +21,7 @@ PROGRAMS = {
     "ssh": 'for last; do :; done; exec sh -c "$last"',
     "pgrep": "exit 1",
     "virsh": "",
+    "find": "",
     "systemd-run": 'while [ "$1" != sh ]; do shift; done; exec "$@"',
     "systemctl": "echo running",
     "linux-version": "uname -r",

@@ -190,6 +190,7 @@ HOST_PROGRAMS = {
     "systemctl": "test $1 = reboot && echo reboot | tee -a steps >>boot && cp $BOOTS kernel; echo running",
     "linux-version": "cat installed",
     "uname": "cat kernel",
+    "find": "",
     "pgrep": "exit 1",
     "cat": 'case $1 in */boot_id) set boot; esac; exec /bin/cat "$1"',
 }
