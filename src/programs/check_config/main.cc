@@ -1,6 +1,8 @@
 // ferry-check-config reads a machine's files as its services would, and starts nothing. The package
 // runs it before an upgrade, so that no service is stopped that could not start again.
 #include <fmt/format.h>
+#include <grp.h>
+#include <pwd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -84,11 +86,24 @@ bool check_controller(const std::filesystem::path&, const Words& flags) {
 }
 
 // In a process of its own, since the parsers print their errors, and one of them exits.
-bool passes_quietly(const auto& check) {
+bool passes(const auto& check) {
   const pid_t child = ::fork();
-  if (child == 0) std::_Exit(std::freopen("/dev/null", "w", stderr) && check() ? 0 : kMistake);
+  if (child == 0) std::_Exit(check() ? 0 : kMistake);
   int status = 0;
   return child > 0 && ::waitpid(child, &status, 0) == child && status == 0;
+}
+
+bool passes_quietly(const auto& check) {
+  return passes([&] { return std::freopen("/dev/null", "w", stderr) && check(); });
+}
+
+// Root can read files that the service can't. Any other caller stays who it is.
+void become_user_of(const std::string& program, const std::filesystem::path& file) {
+  const passwd* user = has_usual_rights(program, file) ? ::getpwnam(program.c_str()) : nullptr;
+  if (user == nullptr) return;
+  const uid_t uid = user->pw_uid;
+  const gid_t gid = user->pw_gid;
+  std::ignore = ::initgroups(program.c_str(), gid) == 0 && ::setgid(gid) == 0 && ::setuid(uid) == 0;
 }
 
 int check_folder(const std::filesystem::path& folder) {
@@ -96,10 +111,14 @@ int check_folder(const std::filesystem::path& folder) {
   const auto check_service = [&](const std::string& service, const auto& check) {
     const std::filesystem::path file = folder / (service + ".toml");
     if (std::error_code error; !std::filesystem::exists(file, error) && !error) return;
+    const auto check_with = [&](const Words& flags) {
+      become_user_of("ferry-" + service, file);
+      return check(file, flags);
+    };
     // Only systemd knows all that a drop-in means, so none counts against a file that is sound.
-    if (passes_quietly([&] { return check(file, {"--config=" + file.string()}); })) return;
+    if (passes_quietly([&] { return check_with({"--config=" + file.string()}); })) return;
     const Result<Words> flags = flags_of_service("ferry-" + service, file);
-    if (!is_sound(flags) || !check(file, *flags)) exit_code = kMistake;
+    if (!is_sound(flags) || !passes([&] { return check_with(*flags); })) exit_code = kMistake;
   };
   check_service("agent", check_agent);
   check_service("store", check_store);

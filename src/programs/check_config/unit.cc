@@ -151,4 +151,16 @@ Result<Words> flags_of_service(const std::string& program, const fs::path& file)
   return words;
 }
 
+bool has_usual_rights(const std::string& program, const fs::path& file) {
+  static const std::regex right(R"(\w*(User|Group|Capabilit|Credential|Bind|Directory|Root)\w*)");
+  const auto changes_them = [](const fs::path& unit) {
+    const auto text = read_file_if_present(unit);
+    return !text || std::ranges::any_of(settings_in(text->value_or("")), [](const auto& setting) {
+      return std::regex_match(setting.first, right);
+    });
+  };
+  return fs::absolute(file).lexically_normal().parent_path() == "/etc/ferry" &&
+         std::ranges::none_of(files_of_unit("/", program + ".service"), changes_them);
+}
+
 }  // namespace ferry

@@ -14,4 +14,8 @@ namespace ferry {
 Result<std::vector<std::string>> flags_of_service(const std::string& program,
                                                   const std::filesystem::path& file);
 
+// Whether that file is in /etc/ferry, and nothing there changes the rights that the package's unit
+// gives to the program.
+bool has_usual_rights(const std::string& program, const std::filesystem::path& file);
+
 }  // namespace ferry
