@@ -91,9 +91,7 @@ We left it. The job starts no move, and closing is what keeps the hosts from gai
 *2027-01-09* Independent checks, by models, left these. They come from reading, unless they say otherwise.
 
 **Real VMs and moves**
-- A destination whose QEMU or swtpm dies just before the load refuses with "the domain has changed", since `drives::top_nodes` is empty when QEMU does not answer. Seen often.
-- A creation may leave the same phantom domain as a waiting copy, and a give-back may meet an arrival's disk error.
-- A QED disk is not refused, and each waiting copy's QEMU aborts. The VM is unharmed.
+- A creation may leave the same phantom domain as a waiting copy.
 - Sparse guests of 64 GiB with scattered data copied at a tenth of their link, at a load average of 150 to 300.
 - Once in 191 moves, a destination kept a TPM's state after its agent and its libvirtd had both been killed.
 - UEFI, real huge pages, hung storage and power cuts were not tried under random faults.
@@ -111,7 +109,6 @@ We left it. The job starts no move, and closing is what keeps the hosts from gai
 - After a restore, a guest that was lost in its new cell was also listed as `presumed_lost` in its old one. Seen once.
 - A change of a job that misses a part led by 0.4 may make every later change get 503.
 - A retired controller may be listed as dead for another day after each restart of another.
-- `patch-host` says that no reboot is pending after new microcode, or a kernel with the same release.
 - The package's version is still 0.4.0.
 - The package's scripts, deployment under systemd and `clear-alarm` were not run.
 

@@ -13,3 +13,5 @@
 **Test.** `vm_that_arrives_with_a_disk_error_never_runs` failed before the fix. Whether QEMU stops before it answers is chance, so it makes six moves.
 
 **Cost.** None.
+
+**The give-back.** The same scene was run with the destination's QEMU killed in each handover. The VM ran again on its source in 6 tries of 6. An enrolled VM was only read: its driver asks QEMU for its state, and does not infer it.
