@@ -535,3 +535,6 @@ These were accepted:
 
 Afterwards Q88 got its old words back, and that excuse became a known issue. The waits for one cell alone now ask each cell, in the scripts and in the recorder. Those edits have had no further review.
 `enrolment_that_worked_exits_with_1` now holds the command and not a host. It fails on the old programs, and passed ten runs. The waits of 3 and 5 s for a verdict or an event were made patient.
+
+## Stand-ins for `find`
+`patch-host` now looks in `/boot`. So `test_the_example_patch_command_is_safe_to_repeat` and `patch_host_succeeds_without_its_mirror` got a `find` that prints nothing, and don't depend on the machine that runs them. Their assertions are the same. This has had no independent review.
