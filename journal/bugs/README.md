@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (19)
+## Open (20)
 | | |
 | --- | --- |
 | [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key starts a second job after its cell was merged |
@@ -23,6 +23,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [move-keeps-an-empty-canary-soaking](rolls-move-keeps-an-empty-canary-soaking.md) | a roll and a move wait for each other while the canary soaks empty |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
 | [rolls-untimed-canary-passes](rolls-untimed-canary-passes.md) | slow firmware passes if its guests came unwatched and no host has room for a test |
+| [status-unrecorded-shutdown-is-called-a-loss](status-unrecorded-shutdown-is-called-a-loss.md) | a VM's shutdown is called a loss if its host dies before it has reported that |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
@@ -37,7 +38,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (716)
+## Fixed (721)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -216,6 +217,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
 | [config-check-overlooks-a-drop-in](config-check-overlooks-a-drop-in.md) | `ferry-check-config` refused a file that leaves a required key to a unit's drop-in |
 | [config-check-passes-a-bad-file](config-check-passes-a-bad-file.md) | `ferry-check-config` passed files that stop a program |
+| [config-check-reads-as-root](config-check-reads-as-root.md) | an upgrade's check passed a file that only root could read, and the service could not start again |
 | [config-check-refuses-a-sound-drop-in](config-check-refuses-a-sound-drop-in.md) | `ferry-check-config` refused a sound file for a drop-in that it could not expand |
 | [config-toml-is-read-as-ini](config-toml-is-read-as-ini.md) | a `#` inside quotes cut a command short, and the rest was run |
 | [controller-after-move-command-is-overtaken](controller-after-move-command-is-overtaken.md) | a guest's later moves overtook its after-move command |
@@ -243,10 +245,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [deploy-grafana-shows-the-unknown-as-zero](deploy-grafana-shows-the-unknown-as-zero.md) | Grafana's dashboard showed 0 for what it did not know |
 | [deploy-patch-host-fails-a-host-that-is-stopping](deploy-patch-host-fails-a-host-that-is-stopping.md) | the example `patch-host` failed a host that was rebooting as asked |
 | [deploy-patch-host-fails-a-sound-host](deploy-patch-host-fails-a-sound-host.md) | the example `patch-host` failed a host for which it had only to wait |
+| [deploy-patch-host-skips-a-needed-reboot](deploy-patch-host-skips-a-needed-reboot.md) | `patch-host` said that no reboot was pending after new microcode, or a kernel with the same release |
 | [deploy-patch-host-succeeds-without-its-mirror](deploy-patch-host-succeeds-without-its-mirror.md) | the example `patch-host` succeeded with nothing upgraded |
 | [deploy-patch-host-upgrades-a-host-that-has-a-vm](deploy-patch-host-upgrades-a-host-that-has-a-vm.md) | the example `patch-host` upgraded a host on which a VM had started |
 | [deploy-repeated-start-runs-outside-ferry](deploy-repeated-start-runs-outside-ferry.md) | a VM that was defined again while its enrolment waited ran outside Ferry |
 | [deploy-start-vm-starts-a-second-copy](deploy-start-vm-starts-a-second-copy.md) | `start-vm` started a second copy of a VM that ran on another host |
+| [deploy-switch-fails-the-shipped-health-check](deploy-switch-fails-the-shipped-health-check.md) | a switch that rebooted during `check-host` failed a sound host, and halted the roll |
 | [election-blocks-a-lost-guests-deletion](election-blocks-a-lost-guests-deletion.md) | after an election, a lost guest could not be deleted if its host had been declared dead |
 | [election-late-heartbeat](election-late-heartbeat.md) | a late heartbeat let two controllers answer as the leader of one cell |
 | [enrolment-needs-room-twice](enrolment-needs-room-twice.md) | a domain could not be enrolled where it ran unless the host had room for a second copy |
@@ -424,6 +428,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-data-file](libvirt-data-file.md) | a moved VM ran on an old copy of its data |
 | [libvirt-dead-keeper-leaves-a-tpm-behind](libvirt-dead-keeper-leaves-a-tpm-behind.md) | a source kept a VM's TPM if its keeper died too, and its libvirtd or agent then restarted |
 | [libvirt-dead-keeper-lets-a-change-in](libvirt-dead-keeper-lets-a-change-in.md) | a source confirmed `virsh autostart` once its `ferry-qemu` and the keeper had died |
+| [libvirt-dead-qemu-is-blamed-on-a-change](libvirt-dead-qemu-is-blamed-on-a-change.md) | a destination whose QEMU had died refused the VM because "the domain has changed" |
 | [libvirt-dead-source-process-leaves-a-tpm-behind](libvirt-dead-source-process-leaves-a-tpm-behind.md) | a source kept a VM's TPM if its copy ended before the move did |
 | [libvirt-definition-in-a-handover](libvirt-definition-in-a-handover.md) | a `virsh define` that succeeded while a cut held the handover was thrown away |
 | [libvirt-definition-on-the-destination](libvirt-definition-on-the-destination.md) | a `virsh define` on a destination's waiting copy was thrown away |
@@ -491,6 +496,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-plugged-disk-is-cached](libvirt-plugged-disk-is-cached.md) | a disk from a plain `virsh attach-disk` moved with the host's cache on |
 | [libvirt-power-off-loses-the-definition](libvirt-power-off-loses-the-definition.md) | a VM that powered off around its handover was defined on no host |
 | [libvirt-power-off-unseen](libvirt-power-off-unseen.md) | a VM that had powered off while libvirtd was down was shown as running |
+| [libvirt-qed-disk-is-not-refused](libvirt-qed-disk-is-not-refused.md) | every waiting copy of a VM that wrote to a QED disk aborted |
 | [libvirt-ram-keeper-ends-too-soon](libvirt-ram-keeper-ends-too-soon.md) | the keeper of an enrolled VM's RAM ends at a declaration, and is not replaced |
 | [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
