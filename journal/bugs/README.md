@@ -38,7 +38,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (721)
+## Fixed (722)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -248,6 +248,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [deploy-patch-host-skips-a-needed-reboot](deploy-patch-host-skips-a-needed-reboot.md) | `patch-host` said that no reboot was pending after new microcode, or a kernel with the same release |
 | [deploy-patch-host-succeeds-without-its-mirror](deploy-patch-host-succeeds-without-its-mirror.md) | the example `patch-host` succeeded with nothing upgraded |
 | [deploy-patch-host-upgrades-a-host-that-has-a-vm](deploy-patch-host-upgrades-a-host-that-has-a-vm.md) | the example `patch-host` upgraded a host on which a VM had started |
+| [deploy-patch-host-waits-for-a-refused-reboot](deploy-patch-host-waits-for-a-refused-reboot.md) | after one refusal of its reboot, `patch-host` waited until its time limit failed the host |
 | [deploy-repeated-start-runs-outside-ferry](deploy-repeated-start-runs-outside-ferry.md) | a VM that was defined again while its enrolment waited ran outside Ferry |
 | [deploy-start-vm-starts-a-second-copy](deploy-start-vm-starts-a-second-copy.md) | `start-vm` started a second copy of a VM that ran on another host |
 | [deploy-switch-fails-the-shipped-health-check](deploy-switch-fails-the-shipped-health-check.md) | a switch that rebooted during `check-host` failed a sound host, and halted the roll |
