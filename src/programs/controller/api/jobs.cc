@@ -69,8 +69,11 @@ void unless_overtaken(const CallPtr& call, std::vector<Question> trials,
   });
 }
 
-void command_parts(const CallPtr& call, std::vector<Question> commands) {
-  call->parts.leaders.ask_each(std::move(commands), [call](std::vector<Answer> answers) {
+// A part that has ended refuses, but the request is refused only if no part took it.
+void command_parts(const CallPtr& call, std::vector<Question> commands,
+                   const std::vector<Answer>& earlier = {}) {
+  call->parts.leaders.ask_each(std::move(commands), [call, earlier](std::vector<Answer> answers) {
+    answers.insert(answers.end(), earlier.begin(), earlier.end());
     std::erase_if(answers, [](const Answer& answer) {
       return answer.has_error() && answer.error().code() == api::Reply::Error::not_found;
     });
@@ -88,7 +91,7 @@ void change_parts(const CallPtr& call, std::vector<Question> commands) {
   const Question first = commands.front();
   commands.erase(commands.begin());
   call->parts.leaders.ask(first.cell(), first, [call, commands](const Answer& answer) {
-    if (!is_unavailable(answer) || !call->failed(answer)) command_parts(call, commands);
+    if (!is_unavailable(answer) || !call->failed(answer)) command_parts(call, commands, {answer});
   });
 }
 

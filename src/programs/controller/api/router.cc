@@ -159,9 +159,6 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
     const auto timer = std::make_shared<net::Timer>(parts_.loop);
     return timer->after(20ms, [this, timer, request, reply] { handle(request, reply); });
   }
-  if (is_token_in_doubt && request.method != "GET") {
-    return reply->send(error_response(503, "the store is out of reach"));
-  }
   backdate(request);
 
   std::vector<std::string_view> methods;
@@ -172,6 +169,7 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
     if (route.method != request.method) continue;
     const auto call = std::make_shared<Call>(parts_, fmt::format("{} {}", route.method, route.path),
                                              *id, *user, std::move(request), std::move(reply));
+    call->is_token_in_doubt = is_token_in_doubt;
     const auto checked = check_parameters(route, *call);
     return checked ? route.handler(call) : call->refuse(400, checked.error());
   }

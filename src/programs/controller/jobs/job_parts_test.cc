@@ -59,6 +59,18 @@ TEST(JoinJob, ShowsTheLimitsOfThePartThatWorkedLongest) {
   EXPECT_EQ(join_job(parts)->request().bandwidth_mbit(), 16);
 }
 
+TEST(JoinJob, ShowsAChangeThatItsLastPartEndedWithout) {
+  std::vector parts{part(api::Job::completed, 2), part(api::Job::completed, 1)};
+  parts[0].mutable_first_request();
+  parts[0].mutable_request()->set_bandwidth_mbit(16);
+  parts[0].mutable_last_change()->set_number(1);
+  parts[1].set_ended_at(200);
+  EXPECT_EQ(join_job(parts)->request().bandwidth_mbit(), 16);
+  parts[1].mutable_first_request();  // by a leader of 0.4.0
+  parts[1].mutable_request()->set_bandwidth_mbit(32);
+  EXPECT_EQ(join_job(parts)->request().bandwidth_mbit(), 32);
+}
+
 TEST(JoinJob, NeverCompletesWithAPartMissing) {
   EXPECT_NE(join_job({part(api::Job::running, 1)})->reason(), "");
   EXPECT_FALSE(join_job({part(api::Job::completed, 1)}));
