@@ -35,6 +35,11 @@ def check():
         until(is_merged, "the hosts", 60)
     if submit()["created_at"] != first["created_at"]:
         return "the key has started a second job"
+    status, shown = until(
+        lambda: (got := fleet.call("GET", "/v1/jobs/" + first["id"]))[0] and got, "an answer", 60
+    )
+    if shown.get("state") != "completed":
+        return f"the job now gets {status} {shown}"
 
 
 main(check)

@@ -27,6 +27,12 @@ void create_in_cell(const CallPtr& call, api::VmRequest request, const std::stri
 // enrol.cc
 void enrol_domains(const CallPtr& call);
 
+// recall_job.cc
+// A cell that has been removed answers nothing, but the store keeps its jobs. This gives the job's
+// parts in the cells that `answers` lack, or else refuses the call.
+void recall_job(const CallPtr& call, const std::string& job, const std::vector<Answer>& answers,
+                std::function<void(const std::vector<api::Job>&)> on_parts);
+
 // submit_job.cc
 void submit_job(const CallPtr& call);
 

@@ -19,6 +19,16 @@ size_t waiting_wanted(const Call& call) {
   return call.parameter("limit").empty() ? UINT32_MAX : call.limit();
 }
 
+void find_in_removed_cells(const CallPtr& call, const std::vector<Answer>& answers,
+                           const OnParts& on_parts) {
+  recall_job(call, call->id, answers, [=](const std::vector<api::Job>& parts) {
+    auto job = join_job(parts);
+    if (!job || !has_ended(*job)) return call->refuse(404, "there is no job " + call->id);
+    if (call->request.method != "GET") return call->refuse(409, "job " + call->id + " has ended");
+    on_parts(answers, std::move(*job));
+  });
+}
+
 void find_job(const CallPtr& call, OnParts on_parts) {
   Question question;
   question.set_job(call->id);
@@ -30,7 +40,7 @@ void find_job(const CallPtr& call, OnParts on_parts) {
     const bool whole = !parts.empty() && parts[0].cells_size() <= std::ssize(parts);
     if (!whole && call->failed(answers)) return;
     auto job = join_job(parts);
-    if (!job) return call->refuse(404, "there is no job " + call->id);
+    if (!job) return find_in_removed_cells(call, answers, on_parts);
     std::set<std::string>& cells = call->its_cells.emplace();
     for (const Answer& answer : answers) {
       if (!answer.jobs().empty() || std::ranges::count(job->cells(), answer.cell()) > 0)

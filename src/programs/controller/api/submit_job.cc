@@ -54,7 +54,7 @@ class Submission : public std::enable_shared_from_this<Submission> {
     Question question;
     question.mutable_survey()->set_job(whole_.id());
     *question.mutable_survey()->mutable_request() = whole_.request();
-    leaders_.ask_all(question, then(&Submission::take_survey));
+    leaders_.ask_all(question, then(&Submission::look_in_removed_cells));
   }
 
  private:
@@ -87,10 +87,24 @@ class Submission : public std::enable_shared_from_this<Submission> {
     call_->refuse(409, "this Idempotency-Key belongs to another request: " + whole_.id());
   }
 
-  void take_survey(const std::vector<Answer>& answers) {
+  void look_in_removed_cells(const std::vector<Answer>& answers) {
     if (const auto away = std::ranges::find_if(answers, is_unavailable); away != answers.end()) {
       return void(call_->failed(*away));
     }
+    if (!call_->request.headers.contains(kKeyHeader) || !job_parts_in(answers).empty()) {
+      return take_survey(answers);
+    }
+    recall_job(call_, whole_.id(), answers,
+               [this, self = shared_from_this(), answers](const std::vector<api::Job>& parts) {
+                 if (parts.empty()) return take_survey(answers);
+                 if (!is_ours(parts)) return refuse_key();
+                 if (std::ranges::all_of(parts, has_ended)) return respond(parts);
+                 call_->refuse(
+                     409, "the cell of job " + whole_.id() + " has been removed; use another key");
+               });
+  }
+
+  void take_survey(const std::vector<Answer>& answers) {
     const api::JobRequest& request = whole_.request();
     const std::vector<api::Job> accepted = job_parts_in(answers);
     if (!is_ours(accepted)) return refuse_key();
