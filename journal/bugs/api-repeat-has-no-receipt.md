@@ -7,8 +7,11 @@
 **Cause.** A receipt was stored only with a changed record. An enrolment had a receipt for each guest, and none for itself.
 
 **Fix.** A receipt that no other write carries gets its own, and the answer waits for that. One cell keeps an enrolment's whole answer as a receipt.
+A repeat sends again only those creations that had got no answer, each under its own receipt. A page that only refuses hosts or names has done nothing, and is not kept.
 
-**What it does not cover.** An answer with a refusal in it is not kept, since that may pass (`enrolment_keeps_a_passing_refusal`, from an independent check by a model). If that cell loses its leader just then, the enrolment is answered all the same, and its repeat is carried out.
+**Tried in vain.** To keep every row made a passing refusal last (`enrolment_keeps_a_passing_refusal`, from an independent check by a model). To keep no page with a refusal had its repeat carried out (`refusal_lets_an_enrolment_be_repeated`).
+
+**What it does not cover.** If that cell loses its leader just then, the enrolment is answered all the same, and its repeat is carried out.
 
 **Test.** `repeat_of_an_idle_change_acts_after_an_election` and `repeated_enrolment_takes_a_later_domain`.
 

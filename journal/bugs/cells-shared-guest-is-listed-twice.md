@@ -15,10 +15,13 @@ For a lost guest, the operator gives the host back and deletes the guest.
 **Also considered.** To strip such a move from the report would have the new cell call a guest lost as it leaves. To keep the host in its old cell until it is free would need every controller to route hosts by the store, and not by the file.
 
 **An independent check of the fix,** by a model, found two ways in which it left a sound host unheard for good: the other cell's record was a backup's, or that cell had been merged away. Neither record counts any more.
-It also found that a lost guest is still listed twice if its dead destination changes cells, since the record goes with that host, and the source's image then makes another. That is open.
+It also found that a lost guest is still listed twice if its dead destination changes cells, since the record goes with that host, and the source's image then makes another.
 It saw once, too, that if an end dies after a change of cells in mid-move, the other stays unheard until the two are in one cell again.
-To refuse that source would silence a host that nobody has touched. To ignore its image would keep it from ever being freed. A deletion by uid in every cell that lists it has not been tried.
+To refuse that source would silence a host that nobody has touched. To ignore its image would keep it from ever being freed.
 
-**Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix. The form `destination lost` is expected to fail. `restore_keeps_a_moved_host_unheard` and `merge_keeps_a_lost_guests_source_unheard` guard the rest.
+**The second fix.** Both records stay, and the API takes two that are lost under one uid for one guest. It shows one, and a deletion goes to both cells, so the source is freed.
+`ferry status` adds up each cell's counts, and still counts two. To mend that, each cell would have to send the uids of all its lost guests with every status.
+
+**Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix. A sixth, `destination lost counted`, is expected to fail. `restore_keeps_a_moved_host_unheard` and `merge_keeps_a_lost_guests_source_unheard` guard the rest.
 
 **Cost.** Until then the host's other guests are `unknown`. Each move in a report costs one lookup in the hosts file, and a new leader reads the guests of each cell from which it has a host.

@@ -1,7 +1,7 @@
 """One end of a move is given to another cell. The guest is then listed twice for good, and no command can name it.
 
 Breaks P27, P29, P31 and P49. The first argument is the end that changes cells, `source` or `destination`.
-The move is half done. With `lost` its destination has died, and its source keeps the image. With `control` no host changes cells.
+The move is half done. With `lost` its destination has died, and its source keeps the image. With `counted` the status is judged too. With `control` no host changes cells.
 Cause: a leader took a move, and its guest, from one end's report, though it would never hear the other end.
 """
 
@@ -34,6 +34,14 @@ def is_refused(fleet):
     return any(c["kind"] == "hosts_between_cells" and MOVED in c["subjects"] for c in concerns)
 
 
+def counts_of_both_cells(fleet):
+    """Once each has had time to hear its hosts."""
+    has_it = lambda cell: fleet.get(f"vms?cell={cell}")["items"]
+    within(30, lambda: has_it("cell0") and has_it("cell1"))
+    status = fleet.get("status")
+    return all(cell["available"] for cell in status["cells"]) and status["vms"]
+
+
 def check():
     fleet = HeldFleet(["half"], racks_per_cell=1)
     fleet.start()
@@ -59,6 +67,9 @@ def check():
     wanted = ["lost" if "lost" in sys.argv else "running"], sorted(fleet.hosts)
     if not within(30, lambda: (guests(), sorted(hosts())) == wanted):
         return f"the guest is listed as {guests()}, and the hosts as {hosts()}"
+    if "counted" in sys.argv:
+        if (counts := until(lambda: counts_of_both_cells(fleet), "both cells", 60))["total"] != 1:
+            return f"the status counts {counts}"
     deleted = fleet.ferry(f"vm delete {uid} --yes --timeout 30")
     if deleted.returncode != 0:
         return f"its deletion says: {deleted.text.strip()}"

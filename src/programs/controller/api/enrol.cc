@@ -56,13 +56,22 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
   void take_survey(const std::vector<Answer>& answers) {
     for (const Answer& answer : answers) {
       if (!answer.has_receipt()) continue;
-      if (const auto page = parse_object(answer.receipt().page()))
-        return call_->respond(200, *page);
+      if (const auto page = parse_object(answer.receipt().page())) return repeat(*page);
     }
     const auto away = std::ranges::find_if(answers, is_unavailable);
     if (away != answers.end()) return void(call_->failed(*away));
     if (!answers.empty()) keeper_ = answers[0].cell();
     find_hosts();
+  }
+
+  // The first answer stands, but for the creations that had none. Each has its own receipt.
+  void repeat(const json::object& page) {
+    items_ = page.at("items").as_array();
+    if (page.contains("next")) next_ = page.at("next").as_string();
+    if (const json::value* unsure = page.if_contains("unsure")) {
+      for (const json::value& one : unsure->as_array()) create(one.as_object());
+    }
+    respond_if_done();
   }
 
   void find_hosts() {
@@ -141,45 +150,49 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
       if (!is_valid_name(domain.name())) {
         items_.back().as_object()["error"] = "a name has 1 to 63 letters, digits, '-', '_' or '.'";
       } else if (!request_.dry_run()) {
-        create(host, domain);
+        create({{"row", items_.size() - 1},
+                {"cell", host.cell()},
+                {"memory_mib", domain.memory_mib()}});
       }
     }
   }
 
-  void create(const api::Host& host, const api::Host::Domain& domain) {
+  void create(const json::object& creation) {
+    const auto row = creation.at("row").to_number<size_t>();
     api::VmRequest vm;
-    vm.set_id(domain.name());
-    vm.set_host(host.id());
-    vm.set_memory_mib(domain.memory_mib());
+    vm.set_id(items_.at(row).at("domain").as_string().c_str());
+    vm.set_host(items_.at(row).at("host").as_string().c_str());
+    vm.set_memory_mib(creation.at("memory_mib").to_number<uint32_t>());
     *vm.mutable_labels() = request_.labels();
     vm.mutable_machine();
     vm.set_workload(wire::running_domain_workload(request_.owners_stay()));
     ++awaited_;
-    create_in_cell(
-        call_, std::move(vm), host.cell(),
-        [this, self = shared_from_this(), index = items_.size() - 1](const Answer& made) {
-          json::object& item = items_[index].as_object();
-          if (made.has_error()) item["error"] = made.error().message();
-          if (!made.vms().empty()) item["vm"] = to_json(made.vms(0));
-          --awaited_;
-          respond_if_done();
-        });
+    has_acted_ = true;
+    create_in_cell(call_, std::move(vm), creation.at("cell").as_string().c_str(),
+                   [this, self = shared_from_this(), row, creation](const Answer& made) {
+                     json::object& item = items_[row].as_object();
+                     item.erase("error");
+                     if (made.has_error()) item["error"] = made.error().message();
+                     if (!made.vms().empty()) item["vm"] = to_json(made.vms(0));
+                     if (is_unavailable(made)) unsure_.push_back(creation);
+                     --awaited_;
+                     respond_if_done();
+                   });
   }
 
   void respond_if_done() {
     if (awaited_ > 0) return;
-    // A refusal may pass, so the repeat of a page that has one is carried out.
-    const auto is_refused = [](const json::value& item) {
-      return item.as_object().contains("error");
-    };
-    const bool is_kept = !receipt().empty() && std::ranges::none_of(items_, is_refused);
+    // A page that is nothing but refusals of hosts or names has not been carried out.
+    const bool is_kept = !receipt().empty() && !keeper_.empty() && (has_acted_ || items_.empty());
     json::object page{{"items", std::move(items_)}};
     if (!next_.empty()) page["next"] = next_;
     if (!is_kept) return call_->respond(200, page);
+    json::object kept = page;
+    if (!unsure_.empty()) kept["unsure"] = std::move(unsure_);
     // The guests have been made, so the answer is true even if it can't be kept.
     Question keep;
     keep.set_receipt(receipt());
-    keep.set_keep_page(json::serialize(page));
+    keep.set_keep_page(json::serialize(kept));
     call_->parts.leaders.ask(keeper_, keep,
                              [call = call_, page](const Answer&) { call->respond(200, page); });
   }
@@ -188,9 +201,11 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
   const api::EnrolRequest request_;
   bool names_a_host_ = false;
   json::array items_;
+  json::array unsure_;  // the creations that got no answer
+  bool has_acted_ = false;
   size_t awaited_ = 0;
   std::string next_;
-  std::string keeper_;  // the cell that keeps the answer, for a repeat
+  std::string keeper_;  // the cell that keeps the answer for a repeat; none if this is one
 };
 
 }  // namespace

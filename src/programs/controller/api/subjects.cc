@@ -38,6 +38,25 @@ bool may_run_in_another_cell(const CallPtr& call, const std::vector<Answer>& ans
   return false;
 }
 
+// These carry no receipt, or the repeat of a request that ended here would go no further.
+void delete_twins(const CallPtr& call, const std::vector<std::string>& cells,
+                  const std::function<void()>& go_on) {
+  const Result<api::Command> command =
+      parse_command(api::Command::kDeleteVm, call->id, call->request.body);
+  if (cells.empty() || !command) return go_on();
+  std::vector<Question> deletions;
+  for (const std::string& cell : cells) {
+    deletions.emplace_back(call->question_for(*command)).set_cell(cell);
+    deletions.back().clear_receipt();
+  }
+  call->parts.leaders.ask_each(std::move(deletions), [=](std::vector<Answer> answers) {
+    std::erase_if(answers, [](const Answer& answer) {
+      return answer.has_error() && answer.error().code() == api::Reply::Error::not_found;
+    });
+    if (!call->failed(answers)) go_on();
+  });
+}
+
 // Guests in two cells may share a name, so every cell is asked. A silent cell may have the guest
 // that is meant, so then no guest is changed by its name.
 void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector<Answer>& answers) {
@@ -49,8 +68,16 @@ void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector
     return on_found(earlier);
   }
   std::vector<Answer> by_uid, by_name;
+  const std::set<const api::Vm*> twins = lesser_twins_in(answers);
+  std::vector<std::string> cells_of_twins;
   for (const Answer& answer : answers) {
     for (const api::Vm& vm : answer.vms()) {
+      if (twins.contains(&vm)) {
+        if (call->request.method == "DELETE" && vm.uid() == call->id) {
+          cells_of_twins.push_back(answer.cell());
+        }
+        continue;
+      }
       const bool is_uid =
           call->request.method == "DELETE" ? vm.uid() == call->id : is_drawn_uid_of(vm, call->id);
       Answer& one = (is_uid ? by_uid : by_name).emplace_back();
@@ -69,7 +96,8 @@ void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector
   if (needs_every_cell && call->failed(answers)) return;
   if (found.empty() && call->failed(doubt_about_absence(answers))) return;
   if (call->request.method == "DELETE" && may_run_in_another_cell(call, answers)) return;
-  found.empty() ? call->refuse(404, "there is no guest " + call->id) : on_found(found[0]);
+  if (found.empty()) return call->refuse(404, "there is no guest " + call->id);
+  delete_twins(call, cells_of_twins, [on_found, guest = found[0]] { on_found(guest); });
 }
 
 // Refuses the call unless the path names exactly one subject.

@@ -257,6 +257,24 @@ Answer doubt_about_absence(const std::vector<Answer>& answers) {
       "guest. Wait for it, declare it dead, or take it out of the hosts file");
 }
 
+std::set<const api::Vm*> lesser_twins_in(const std::vector<Answer>& answers) {
+  // A guest is being deleted only once every cell knows that.
+  const auto rank = [](const api::Vm* vm) {
+    return std::pair(vm->state() == api::Vm::lost, vm->generation());
+  };
+  std::map<std::string_view, const api::Vm*> shown;
+  std::set<const api::Vm*> lesser;
+  for (const Answer& answer : answers) {
+    for (const api::Vm& vm : answer.vms()) {
+      if (vm.state() != api::Vm::lost && vm.state() != api::Vm::deleting) continue;
+      const auto [entry, is_first] = shown.emplace(vm.uid(), &vm);
+      if (is_first) continue;
+      lesser.insert(rank(&vm) > rank(entry->second) ? std::exchange(entry->second, &vm) : &vm);
+    }
+  }
+  return lesser;
+}
+
 std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers) {
   std::vector<api::Job> parts;
   for (const Answer& answer : answers) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,10 @@ bool has_subject(const Answer& answer);
 Answer doubt_about_absence(const std::vector<Answer>& answers);
 // The hosts that may have guests or moves which these lists lack.
 std::vector<std::string> unheard_hosts_in(const std::vector<Answer>& answers);
+
+// A lost guest is in two cells if its dead host has left the cell of a host that keeps its memory.
+// These are its entries other than the one to show.
+std::set<const api::Vm*> lesser_twins_in(const std::vector<Answer>& answers);
 
 std::vector<api::Job> job_parts_in(const std::vector<Answer>& answers);
 

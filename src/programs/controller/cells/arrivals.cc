@@ -72,7 +72,7 @@ Result<> finish_for_merged_cells(store::Client& store, const CellId& cell, const
 }
 
 std::string release_of(const Stay& stay) {
-  return store::keys::records(stay.cell) + kAway + stay.record.name();
+  return controller::release_of(stay.cell, stay.record.name());
 }
 
 // The revision of that cell's record when this one last took it over; zero if it never did.
@@ -194,6 +194,10 @@ Result<> take_receipts(store::Client& store, const CellId& from, const std::set<
 }
 
 }  // namespace
+
+std::string release_of(const CellId& cell, const std::string& host) {
+  return store::keys::records(cell) + kAway + host;
+}
 
 // A cell keeps its leader's key when it leaves the hosts file.
 Result<std::set<CellId>> other_cells_ever(store::Client& store, const CellId& cell) {

@@ -22,6 +22,8 @@ using Changes = std::vector<store::CellRecords::Change>;
 
 inline const std::string kAway = "away/";  // HOST: the cell that a hosts file gave it to
 
+std::string release_of(const CellId& cell, const std::string& host);  // that key, in full
+
 struct Arrivals {
   std::set<std::string> hosts;       // of which another cell has a record
   std::set<std::string> unreleased;  // they take no reports or requests here, as another cell may

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "programs/controller/cells/answers.h"
+
 namespace ferry::controller {
 namespace {
 
@@ -65,7 +67,7 @@ bool is_page_full(const std::vector<Answer>& answers, const Question::List& page
     count(answer.migrations(), &api::Migration::id);
     for (const api::Job& job : answer.jobs()) count(job.waiting(), &api::Waiting::vm);
   }
-  return items >= page.limit();
+  return items >= page.limit() + lesser_twins_in(answers).size();
 }
 
 }  // namespace ferry::controller
