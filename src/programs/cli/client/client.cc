@@ -102,11 +102,28 @@ void Client::print_list(const boost::json::array& list, const Row& heading,
   print(list, table(rows));
 }
 
+Time Client::end_of_wait() const {
+  return options.timeout_s > 0 ? now() + from_seconds(options.timeout_s) - waited_ : Time::max();
+}
+
+Json Client::get_patiently(const std::string& path, const Query& query) {
+  const Time start = now(), deadline = end_of_wait();
+  for (bool is_first = true;; is_first = false) {
+    try {
+      return api().get(path, query);
+    } catch (const CommandError& error) {
+      if (error.code != Exit::kUnreachable || now() >= deadline) throw;
+      if (is_first) fmt::print(stderr, "ferry: still trying; {}\n", error.why);
+    }
+    std::this_thread::sleep_for(kPollEvery);
+    waited_ = now() - start;
+  }
+}
+
 Json Client::wait_for(const std::string& path, const std::function<bool(const Json&)>& is_over,
                       const std::function<void(const std::string&)>& on_outage) {
   Api impatient = impatient_api();
-  const Time deadline =
-      options.timeout_s > 0 ? now() + from_seconds(options.timeout_s) : Time::max();
+  const Time deadline = end_of_wait();
   std::string outage;
   do {
     try {

@@ -38,6 +38,9 @@ class Client {
   void print_list(const boost::json::array& list, const Row& heading,
                   const std::function<Row(const Json&)>& row) const;
 
+  // The first question of a command that waits. It outlasts an outage too, within --timeout.
+  Json get_patiently(const std::string& path, const Query& query = {});
+
   // Fetches `path` until `is_over` returns true. The answer is null once the object is gone. If no
   // controller answers, it calls `on_outage` and keeps trying.
   Json wait_for(const std::string& path, const std::function<bool(const Json&)>& is_over,
@@ -45,8 +48,10 @@ class Client {
 
  private:
   std::filesystem::path config_path() const;
+  Time end_of_wait() const;
 
   std::optional<Api> api_;
+  Duration waited_{};  // for the first answer
 };
 
 }  // namespace ferry::cli

@@ -11,7 +11,9 @@ Exit show_events(Client& client, const Json& given) {
     fmt::print("{}", client.wants_json() ? to_string(event) + "\n" : event_line(event));
     if (std::fflush(stdout) != 0) throw CommandError{Exit::kFailed, "can't write the events"};
   };
-  const Json recent = client.api().get("/v1/events", without(given, {"follow"}));
+  const Query past = without(given, {"follow"});
+  const Json recent = flag(given, "follow") ? client.get_patiently("/v1/events", past)
+                                            : client.api().get("/v1/events", past);
   Query query = without(given, {"limit"});
   query["after"] = "start";
   for (const auto& event : items(recent, "items")) {

@@ -180,8 +180,9 @@ void add_change_commands(Command& hosts) {
 
 Exit check_safe_to_reboot(Client& client, const Json& given) {
   const std::string id = text(given, "id");
-  Json host = client.api().get(path_of("hosts", id));
-  if (flag(given, "wait")) host = client.wait_for(path_of("hosts", id), is_safe_to_reboot);
+  const std::string path = path_of("hosts", id);
+  Json host = flag(given, "wait") ? client.get_patiently(path) : client.api().get(path);
+  if (flag(given, "wait")) host = client.wait_for(path, is_safe_to_reboot);
   if (is_safe_to_reboot(host)) {
     client.print(host, id + " is safe to reboot.\n");
     return Exit::kOk;

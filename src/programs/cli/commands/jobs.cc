@@ -71,7 +71,7 @@ std::string job_details(const Json& job) {
 }
 
 Exit watch(Client& client, const Json& given) {
-  client.api().get(path_of("jobs", text(given, "id")));
+  client.get_patiently(path_of("jobs", text(given, "id")));
   return watch_job(client, text(given, "id"));
 }
 
