@@ -22,6 +22,6 @@ To refuse that source would silence a host that nobody has touched. To ignore it
 **The second fix.** Both records stay, and the API takes two that are lost under one uid for one guest. It shows one, and a deletion goes to both cells, so the source is freed.
 `ferry status` adds up each cell's counts, and still counts two. To mend that, each cell would have to send the uids of all its lost guests with every status.
 
-**Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix. A sixth, `destination lost counted`, is expected to fail. `restore_keeps_a_moved_host_unheard` and `merge_keeps_a_lost_guests_source_unheard` guard the rest.
+**Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix. `destination lost` made two records only if the new cell read the first before the source reported, so `late` holds the source until then. `late counted` is expected to fail. `restore_keeps_a_moved_host_unheard` and `merge_keeps_a_lost_guests_source_unheard` guard the rest.
 
 **Cost.** Until then the host's other guests are `unknown`. Each move in a report costs one lookup in the hosts file, and a new leader reads the guests of each cell from which it has a host.

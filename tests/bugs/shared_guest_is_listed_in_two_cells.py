@@ -1,7 +1,8 @@
 """One end of a move is given to another cell. The guest is then listed twice for good, and no command can name it.
 
 Breaks P27, P29, P31 and P49. The first argument is the end that changes cells, `source` or `destination`.
-The move is half done. With `lost` its destination has died, and its source keeps the image. With `counted` the status is judged too. With `control` no host changes cells.
+The move is half done. With `lost` its destination has died, and its source keeps the image.
+With `late` that source reports only once the new cell has taken the guest's record. With `counted` the status is judged too. With `control` no host changes cells.
 Cause: a leader took a move, and its guest, from one end's report, though it would never hear the other end.
 """
 
@@ -35,9 +36,6 @@ def is_refused(fleet):
 
 
 def counts_of_both_cells(fleet):
-    """Once each has had time to hear its hosts."""
-    has_it = lambda cell: fleet.get(f"vms?cell={cell}")["items"]
-    within(30, lambda: has_it("cell0") and has_it("cell1"))
     status = fleet.get("status")
     return all(cell["available"] for cell in status["cells"]) and status["vms"]
 
@@ -53,12 +51,17 @@ def check():
         power_on()
         until(lambda: all_hosts_heard(fleet), "the destination to be back", 60)
 
+    wake = fleet.hosts["r0h0"].pause() if "late" in sys.argv else None
     give_to(fleet, cell := "cell0" if CONTROL else "cell1")
     until(lambda: is_refused(fleet) or is_heard_in(fleet, cell), "the new cell's answer", 60)
     if "lost" in sys.argv and is_refused(fleet):  # as the runbook says
         give_to(fleet, cell := "cell0")
     fleet.release()
     until(lambda: is_heard_in(fleet, cell), "the host to be heard", 60)
+    if wake:
+        wake()
+        has_it = lambda one: fleet.get(f"vms?cell={one}")["items"]
+        until(lambda: has_it("cell0") and has_it(cell), "each cell's record of the guest", 60)
 
     within(10, lambda: all_hosts_heard(fleet))  # the other end too, which may bring the guest back
     listed = lambda noun: fleet.call("GET", f"/v1/{noun}")[1].get("items", [])
@@ -75,6 +78,8 @@ def check():
         return f"its deletion says: {deleted.text.strip()}"
     if not within(30, lambda: not any(host.images() for host in fleet.hosts.values())):
         return "a host keeps the deleted guest's memory"
+    if wake and not within(30, lambda: not fleet.get("vms")["items"]):
+        return f"the deleted guest is listed as {guests()}"
     if not within(30, lambda: not listed("jobs?active=true")):
         return f"the move's job is {fleet.get('jobs/' + job)}"
 
