@@ -99,7 +99,7 @@ We left it. The job starts no move, and closing is what keeps the hosts from gai
 **Clients**
 - A restore to a backup from before a webhook was added may post it the whole history.
 - A restore brought back a lifted cordon, with its old reason and no word of the restore. Seen once.
-- A creation that got 503 inside `ferry enrol` may have been carried out, and is reported as failed.
+- A creation that got 503 inside `ferry enrol` may have been carried out, and is reported as failed. The API now sends it again for a repeat with the same key, but the command makes no repeat.
 - `job_late` and a job's time left stand still while any cell has no leader. The dashboard's "Lately" never says that it is old.
 - After a lost store, a running VM's last event was `migrating`. Seen once.
 
