@@ -4,9 +4,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
 ## Open (20)
+## Open (18)
 | | |
 | --- | --- |
-| [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key starts a second job after its cell was merged |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
 | [deploy-metrics-need-no-token](deploy-metrics-need-no-token.md) | the ports for metrics answer anybody |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
@@ -39,6 +39,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (722)
+## Fixed (720)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -162,8 +163,10 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-repeat-misses-its-guest](api-repeat-misses-its-guest.md) | the repeat of a change got 404 once its guest had gone, or changed a namesake |
 | [api-repeat-misses-its-host](api-repeat-misses-its-host.md) | the repeat of an uncordon lifted a later cordon, if its host had changed its cell |
 | [api-repeat-undoes-a-later-request](api-repeat-undoes-a-later-request.md) | a command whose answer was lost was carried out twice |
+| [api-role-waits-for-the-store](api-role-waits-for-the-store.md) | a change that its role did not allow got 503, and not 403 |
 | [api-selector-leaves-out-a-host](api-selector-leaves-out-a-host.md) | `ferry host cordon --selector` left out a host whose labels were not known, and exited with 0 |
 | [api-silent-source](api-silent-source.md) | a move's story said where its guest ran, though only its silent source could know |
+| [api-taken-change-is-refused](api-taken-change-is-refused.md) | a change of a job got 409, and took effect |
 | [api-three-creations](api-three-creations.md) | three racing requests gave one name to two guests |
 | [api-unprintable-group](api-unprintable-group.md) | an anti-affinity group with a control character in its name was not kept apart |
 | [api-viewer-drowns-the-events](api-viewer-drowns-the-events.md) | a viewer's refused requests kept losses from the pager |
@@ -178,6 +181,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-host-between-cells](cells-host-between-cells.md) | while the controllers read a new hosts file, a host was in no cell, or in two |
 | [cells-host-heard-before-its-record](cells-host-heard-before-its-record.md) | a host that changed its cell could be heard before its record was taken over |
 | [cells-merge-brings-back-a-deleted-guest](cells-merge-brings-back-a-deleted-guest.md) | a merge of cells brought back a deleted guest, as presumed lost |
+| [cells-merged-cell-forgets-a-jobs-key](cells-merged-cell-forgets-a-jobs-key.md) | a job's key started a second job after its cell was merged |
 | [cells-merged-cell-leaves-half-a-write](cells-merged-cell-leaves-half-a-write.md) | a cell that was merged away could leave half of a decision to its heir |
 | [cells-merged-cell-loses-a-cordon](cells-merged-cell-loses-a-cordon.md) | a cordon was lost if it was given while its cell was being merged into another |
 | [cells-old-death-returns](cells-old-death-returns.md) | a host that was given back to a cell got its old death back, and its running guest was called lost |
@@ -213,6 +217,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-revoke-trusts-a-comment](cli-revoke-trusts-a-comment.md) | `ferry keys revoke` took a comment for a revocation |
 | [cli-small-slips](cli-small-slips.md) | the command took impossible dates, windows and waits |
 | [cli-undo-lifts-another-revocation](cli-undo-lifts-another-revocation.md) | `ferry keys revoke --undo` lifted a second host's revocation |
+| [cli-wait-gives-up-at-its-start](cli-wait-gives-up-at-its-start.md) | a command that waits gave up if it was started in an outage |
 | [cli-waiting-command-dies-in-a-rotation](cli-waiting-command-dies-in-a-rotation.md) | a command that waited through a rotation of the authority gave up |
 | [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
 | [config-check-overlooks-a-drop-in](config-check-overlooks-a-drop-in.md) | `ferry-check-config` refused a file that leaves a required key to a unit's drop-in |
