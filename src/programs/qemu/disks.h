@@ -32,6 +32,11 @@ using OpenedFiles = std::map<std::string, Sighting>;
 Result<std::string> identify_block_devices(const std::string& domain_xml,
                                            const std::string& sysfs = "/sys");
 
+// Fails if the storage can't read one of a domain's images that have a format, such as qcow2. One
+// that this process may not read passes, and so does a network disk. It may block for as long as
+// the storage does.
+Result<> check_images_readable(const std::string& domain_xml);
+
 // A domain's disks and their backing files, opened apart from QEMU so that its locks show. Network
 // disks have the same names everywhere, and are left out.
 class Disks {

@@ -63,6 +63,17 @@ Result<> flush(Qmp& qemu, const std::vector<std::string>& nodes) {
   return fail("QEMU can't flush a disk: " + reopened.error());
 }
 
+Result<> check_none_dropped(Qmp& qemu) {
+  const Result<> listed = qemu.order("query-named-block-nodes", {{"flat", true}});
+  if (listed || !listed.error().ends_with("is ejected")) return listed;
+  return fail("QEMU has dropped a disk that it could not read: " + listed.error());
+}
+
+Result<> check_fit_to_take_back(Qmp& qemu, const std::string& domain_xml) {
+  const Result<> whole = check_none_dropped(qemu);
+  return whole ? check_images_readable(domain_xml) : whole;
+}
+
 std::vector<int64_t> sizes(Qmp& qemu) {
   std::vector<int64_t> all;
   const Json listed = qemu.call("query-block").value_or(nullptr);

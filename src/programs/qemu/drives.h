@@ -16,6 +16,13 @@ Result<std::vector<std::string>> writable_nodes(Qmp& qemu);
 // Fails unless the storage has taken all that was written to these nodes. QEMU's own migration
 // looks at the result of its flush, but `stop` and `xen-save-devices-state` do not.
 Result<> flush(Qmp& qemu, const std::vector<std::string>& nodes);
+// QEMU reopens each image as it takes it over, or back. If one read fails then, it drops that image
+// for good, and may only log that. This fails if it has.
+Result<> check_none_dropped(Qmp& qemu);
+// Must pass just before QEMU takes back disks that it has given up. It would drop an image that it
+// can't read. After that `cont` succeeds with the later disks left out, and a write to one ends
+// QEMU.
+Result<> check_fit_to_take_back(Qmp& qemu, const std::string& domain_xml);
 // The XML has no sizes, and a destination's SCSI disk keeps the one that it had at QEMU's start.
 std::vector<int64_t> sizes(Qmp& qemu);
 // It differs whenever a drive has other files, or if it is `of_all_nodes`, whenever QEMU has. Only

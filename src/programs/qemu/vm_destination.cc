@@ -44,8 +44,8 @@ Result<> Vm::load(std::string_view state) {
 }
 
 // At the end of the stream QEMU takes the disks' locks, and announces the VM's MAC addresses, so
-// that frames queue here until it runs. It only logs a lock that it can't get, so we look
-// ourselves.
+// that frames queue here until it runs. It only logs a lock that it can't get, or an image that
+// it can't read, so we look ourselves.
 Result<> Vm::load_state(std::string_view stream) {
   std::string expanded;
   const Result<Trailer> trailer = cut_trailer(stream, expanded);
@@ -79,6 +79,7 @@ Result<> Vm::load_state(std::string_view stream) {
     const Result<Json> taken = qmp_.call("blockdev-set-active", {{"active", true}});
     if (!taken) return fail("QEMU can't take over its disks: " + taken.error());
   }
+  if (Result<> whole = drives::check_none_dropped(qmp_); !whole) return whole;
   if (const Result<> heard = qemu_.set_hearing(Request::kListen); !heard) return heard;
   if (const Result<> held = hold(); !held) return held;
   if (Result<> written = domain_.flush().check_tpm_file(); !written) return written;

@@ -75,6 +75,7 @@ Result<> Vm::take_disks_back() {
       !disk.empty() && taken_back_ == TakenBack::kNone) {
     return fail(disk + " is being written by another VM");
   }
+  if (Result<> fit = drives::check_fit_to_take_back(qmp_, saved_xml_); !fit) return fit;
   taken_back_ = TakenBack::kSome;
   const Result<Fd> listener = listen_to_nobody();
   if (!listener) return fail(listener.error());
@@ -96,6 +97,7 @@ Result<> Vm::take_disks_back() {
     if (done) std::ignore = export_node(text_at(node, "/node-name"));
   }
   std::ignore = qmp_.call("nbd-server-stop");
+  if (done) done = drives::check_none_dropped(qmp_);
   if (!done) return done;
   if (const std::string disk = domain_.disks().find_locked(false); !disk.empty()) {
     return fail("QEMU can't take back " + disk);

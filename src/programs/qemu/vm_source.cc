@@ -187,6 +187,7 @@ Result<> Vm::save(const Description& description) {
   qemu_.ask(Request::kForgetCommands);
   saved_disk_sizes_ = disk_sizes_;
   saved_digest_ = description.digest();
+  saved_xml_ = description.live;
   taken_back_ = TakenBack::kNone;
   // It is suspended now, so its UEFI variables would not follow it.
   return has_panicked_ && has_writable_flash() ? fail("the VM panicked as it stopped") : Result<>();

@@ -189,7 +189,7 @@ Result<> EnrolledVm::check_paused() {
 // lock holds every other change back. What got in before either is found by the looks that follow.
 Result<Description> EnrolledVm::guard() {
   if (!offer_) return fail("its process was replaced after the move was offered");
-  is_coming_back_ = was_left_running_ = false;
+  is_coming_back_ = was_left_running_ = may_lack_disks_ = false;
   ram_keeper::start(ram_keeper_, domain_.host(), qemu_.pid());
   // This comes before the note, since only libvirt can undo what comes after that.
   Result<Description> description = domain_.give_up();
@@ -237,6 +237,7 @@ Result<Fd> EnrolledVm::save(const Description& description) {
   if (const Result<> flushed = drives::flush(monitor_, *disks); !flushed) {
     return fail(flushed.error());
   }
+  may_lack_disks_ = true;
   const Result<std::string> devices = qemu_.save_devices(*file);
   if (!devices) return fail(devices.error());
   if (const Result<> held = qemu_.hold(); !held) return fail(held.error());
@@ -347,6 +348,10 @@ Result<> EnrolledVm::wake() {
   if (state == "shutdown") return qemu_.tell_libvirt({"RESUME", "SHUTDOWN", "STOP"});
   if (notes_.stage != Stage::kStopped || (state != "paused" && state != "prelaunch")) {
     return qemu_.tell_libvirt({"RESUME", "STOP"});
+  }
+  if (may_lack_disks_) {
+    Result<> fit = drives::check_fit_to_take_back(monitor_, read_noted_description());
+    if (!fit) return fit;
   }
   // This takes the disks' locks back, so it fails while another host still has them.
   if (Result<> resumed = monitor_.order("cont"); !resumed) return resumed;

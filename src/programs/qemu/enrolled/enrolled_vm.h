@@ -80,6 +80,7 @@ class EnrolledVm final : public Driver {
   bool watches_domain_ = false;    // not in a handover that an earlier process began
   bool is_coming_back_ = false;    // this process has begun to undo the handover
   bool was_left_running_ = false;  // by a libvirtd that ended in the handover
+  bool may_lack_disks_ = true;     // QEMU, in the handover, which an earlier process may have begun
   OpenedFiles opened_;
   BitmapCopies bitmaps_;
   std::string drives_;  // their summary when opened_ was made

@@ -1,0 +1,17 @@
+# libvirt-storage-blip-kills-a-vm-that-goes-back: a second of failed reads in a handover ended the source's QEMU, or a disk
+
+**Partly fixed.** Found by an independent check of real VMs under faults, by a model.
+
+**How it showed.** The shared storage failed from the commit on, and the destination refused. The VM was then lost, with `Assertion !(bs->open_flags & BDRV_O_INACTIVE) failed`, or ran on with its first disk dead.
+
+**Cause.** `cont` reopens each qcow2 image. If a read fails, QEMU drops that image's driver for good, and that `cont` fails. The agent's next `cont` succeeds, since QEMU sets no error for a node without a driver, and leaves every later disk inactive.
+
+**Fix.** `drives::check_fit_to_take_back()` comes before each way of taking disks back: the `cont` of both drivers, and the exports of a suspended VM or one with leases. It reads the start of each image that is not raw, past the host's cache, and the VM stays `stopped` while that fails. It also fails once QEMU has dropped an image, so no second `cont` is sent.
+
+**Cost.** One query of QEMU and one read for each image, after an abort only. A VM waits for every qcow2 image, even an idle one.
+
+**Still open.** The fault can begin between our read and QEMU's, or hit a later sector or a network disk, which Ferry does not read. QEMU then drops the image, and the VM stays stopped with that reason. `late` shows this.
+
+Considered, and not tried: to build the dropped node again under libvirt's name (`qom-set` of the drive, `blockdev-del`, `blockdev-add`), which needs libvirt's options and secrets for the whole chain; or to load the saved state into a new QEMU on the source.
+
+**Test.** `storage_blip_in_a_handover`, also `suspended` and `enrolled`. Its first form healed the storage at the first failed read, and so passed without the fix: QEMU's first two reads only probe the alignment.
