@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
+#include "programs/qemu/domain.h"
+
 namespace ferry::qemu::drives {
 namespace {
 
@@ -92,6 +95,17 @@ std::string summary(Qmp& qemu, bool of_all_nodes) {
       qemu.call("query-blockstats", {{"query-nodes", of_all_nodes}}).value_or(nullptr);
   for (const Json& drive : items_at(listed, "")) text += names_from(drive) + "\n";
   return text;
+}
+
+Result<> check_storage_answers(const OpenedFiles& opened) {
+  const Time give_up_at = now() + Domain::kPatience;
+  for (const auto& [node, seen] : opened) {
+    const auto looked = libvirt::in_background([path = seen.path] { return Sighting::of(path); });
+    if (looked.wait_for(give_up_at - now()) != std::future_status::ready) {
+      return fail("the storage of " + seen.path + " does not answer");
+    }
+  }
+  return {};
 }
 
 Result<OpenedFiles> opened_files(Qmp& qemu, const OpenedFiles& known) {

@@ -29,6 +29,9 @@ std::vector<int64_t> sizes(Qmp& qemu);
 // this and has_block_job() are fit to be asked often: for the others QEMU waits for the storage,
 // and the whole VM stands still meanwhile.
 std::string summary(Qmp& qemu, bool of_all_nodes);
+// Looks at those files as QEMU would, so that it is not asked while their storage hangs. It waits a
+// few seconds at most.
+Result<> check_storage_answers(const OpenedFiles& opened);
 // QEMU gives only the path by which it opened each file, and paths can trade places later. So a
 // node that is in `known` keeps what its path led to then. There must be no block job: QEMU 7.2
 // crashes if it lists its nodes just as a `virsh blockpull` ends.

@@ -55,6 +55,7 @@ Result<std::string> Vm::describe() {
   if (const Result<bool> due = admit(Command::kDescribe); !due) return fail(due.error());
   const bool is_held = is_frozen(state_);
   clock_.read_soon();
+  if (const Result<> up = drives::check_storage_answers(opened_); !up) return fail(up.error());
   if (const Result<> noted = is_held ? Result<>() : note_opened_files(); !noted) {
     return fail(noted.error());
   }

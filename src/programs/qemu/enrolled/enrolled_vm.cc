@@ -140,6 +140,7 @@ Result<std::string> EnrolledVm::describe() {
   if (saved_state_ && offer_) return offer_->text;
   if (notes_.stage != Stage::kFree) return fail(kInterrupted);
   offer_.reset();
+  if (const Result<> up = drives::check_storage_answers(opened_); !up) return fail(up.error());
   drives_.clear();
   clock_.read_soon();
   if (const Result<> movable = look(); !movable) return fail(movable.error());
