@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (19)
+## Open (20)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
@@ -17,6 +17,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-crash-leaves-a-phantom-domain](libvirt-crash-leaves-a-phantom-domain.md) | a crash of libvirtd as it starts a new VM leaves a paused domain for ever |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
+| [libvirt-power-cut-leaves-a-tpm-on-the-source](libvirt-power-cut-leaves-a-tpm-on-the-source.md) | a source that loses power at the end of a move keeps the TPM's secrets |
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
 | [move-keeps-an-empty-canary-soaking](rolls-move-keeps-an-empty-canary-soaking.md) | a roll and a move wait for each other while the canary soaks empty |
@@ -26,18 +27,19 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
-## Partly fixed (7)
+## Partly fixed (8)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [cells-shared-guest-is-listed-twice](cells-shared-guest-is-listed-twice.md) | a guest was listed twice for good after one end of its move had changed cells |
+| [libvirt-storage-blip-kills-a-vm-that-goes-back](libvirt-storage-blip-kills-a-vm-that-goes-back.md) | a second of failed reads in a handover ended the source's QEMU, or a disk |
 | [rolls-slow-uplink-fails-a-sound-host](rolls-slow-uplink-fails-a-sound-host.md) | a slow uplink failed a sound canary |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (726)
+## Fixed (728)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -485,6 +487,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-missed-reboot-holds-too-briefly](libvirt-missed-reboot-holds-too-briefly.md) | a `virsh reboot` that Ferry had missed held an enrolled VM for only 5 minutes |
 | [libvirt-missing-guards-fail-open](libvirt-missing-guards-fail-open.md) | hosts took VMs whose QEMU runs as root, and moved VMs under sanlock |
 | [libvirt-move-erases-the-console-log](libvirt-move-erases-the-console-log.md) | every move, even an aborted one, erased a VM's console log |
+| [libvirt-move-freezes-a-vm-whose-idle-disk-hangs](libvirt-move-freezes-a-vm-whose-idle-disk-hangs.md) | a try to move a VM froze it for as long as the storage of an idle disk hung |
 | [libvirt-move-kills-a-vm-without-disks](libvirt-move-kills-a-vm-without-disks.md) | a move ended the QEMU of a paused VM that had been enrolled by migration, or dumped |
 | [libvirt-move-leaves-things-behind](libvirt-move-leaves-things-behind.md) | a host kept a TPM's secrets or a definition of a VM that it did not run, or lacked that of one that had died there |
 | [libvirt-move-removes-a-socket](libvirt-move-removes-a-socket.md) | a move removed the Unix socket of a VM's channel |
@@ -531,6 +534,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-source-called-dead-can-never-be-emptied](libvirt-source-called-dead-can-never-be-emptied.md) | a source that was wrongly called dead after a failed flush keeps its image |
 | [libvirt-stall-misses-asynchronous-faults](libvirt-stall-misses-asynchronous-faults.md) | under KVM a guest hung for 25 s, and its stall did not grow |
 | [libvirt-stall-with-spare-vcpus](libvirt-stall-with-spare-vcpus.md) | the stall of a VM with room for more vCPUs left out all its waits for pages |
+| [libvirt-storage-blip-kills-an-arriving-disk](libvirt-storage-blip-kills-an-arriving-disk.md) | one failed read on the destination killed a qcow2 disk, and the move completed |
 | [libvirt-suspend-after-a-disk-error](libvirt-suspend-after-a-disk-error.md) | `virsh suspend` was undone for a VM that an operator had once resumed after a full disk |
 | [libvirt-suspend-during-a-disk-error](libvirt-suspend-during-a-disk-error.md) | `virsh suspend` of a VM that a disk error has stopped succeeds, and the VM later runs |
 | [libvirt-suspend-in-a-handover](libvirt-suspend-in-a-handover.md) | `virsh suspend` during a handover succeeded, and the VM ran on |
