@@ -538,3 +538,6 @@ Afterwards Q88 got its old words back, and that excuse became a known issue. The
 
 ## Stand-ins for `find`
 `patch-host` now looks in `/boot`. So `test_the_example_patch_command_is_safe_to_repeat` and `patch_host_succeeds_without_its_mirror` got a `find` that prints nothing, and don't depend on the machine that runs them. Their assertions are the same. This has had no independent review.
+## A flapping rack's excuse ends at the patch's deadline
+`FaultySwitches.OneThatFailedBeforeItsRackWasPatchedHaltsNoRollAfterwards` had a rack flap for 1,300 s under a deadline of 900 s, and demanded that the roll never halt. That was [the bug](bugs/rolls-faulty-switch-halts-a-roll-later.md) itself.
+It keeps its outages, and its deadline is now as long as they last: 800 s in one form and 1,300 s in the other. `OneIsNoExcuseForLongerThanThePatchDeadline` keeps the old 900 s, and demands the halt then.

@@ -4,6 +4,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
 ## Open (20)
+## Open (18)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
@@ -20,7 +21,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-power-cut-leaves-a-tpm-on-the-source](libvirt-power-cut-leaves-a-tpm-on-the-source.md) | a source that loses power at the end of a move keeps the TPM's secrets |
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
-| [move-keeps-an-empty-canary-soaking](rolls-move-keeps-an-empty-canary-soaking.md) | a roll and a move wait for each other while the canary soaks empty |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
 | [rolls-untimed-canary-passes](rolls-untimed-canary-passes.md) | slow firmware passes if its guests came unwatched and no host has room for a test |
 | [status-unrecorded-shutdown-is-called-a-loss](status-unrecorded-shutdown-is-called-a-loss.md) | a VM's shutdown is called a loss if its host dies before it has reported that |
@@ -40,6 +40,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (728)
+## Fixed (731)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -610,6 +611,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-guest-moves-to-and-fro](rolls-guest-moves-to-and-fro.md) | a roll moved one guest to and fro beside another roll's canary |
 | [rolls-halt-for-what-the-patch-did-not-do](rolls-halt-for-what-the-patch-did-not-do.md) | a planned reboot, or the last patch's harm, halted a sound roll |
 | [rolls-harm-holds-only-some-rolls](rolls-harm-holds-only-some-rolls.md) | a roll flashed on although its patch had done harm elsewhere |
+| [rolls-held-canary-loses-its-place](rolls-held-canary-loses-its-place.md) | a new roll offered a second host while an earlier roll's canary was being flashed |
 | [rolls-hidden-speed-passes-slow-firmware](rolls-hidden-speed-passes-slow-firmware.md) | slow firmware passed if nobody had timed its host |
 | [rolls-hold-for-a-pilot-never-ends](rolls-hold-for-a-pilot-never-ends.md) | a hold for another roll's host never became a halt |
 | [host-called-dead-keeps-its-turn](rolls-host-called-dead-keeps-its-turn.md) | a roll patched a second canary when a host came back from the dead |
@@ -619,10 +621,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-idle-roll-keeps-a-rescue-from-making-room](rolls-idle-roll-keeps-a-rescue-from-making-room.md) | a roll that was booked for tomorrow kept a rescue from making room |
 | [rolls-job-awaits-a-cancelled-rolls-canary](rolls-job-awaits-a-cancelled-rolls-canary.md) | a job waited for ever for the canary of a cancelled roll |
 | [rolls-job-gives-up-on-room-that-is-briefly-away](rolls-job-gives-up-on-room-that-is-briefly-away.md) | a job said "fits nowhere" of a cell that was not steady |
+| [rolls-last-host-keeps-its-old-level](rolls-last-host-keeps-its-old-level.md) | the last host of a roll by hand showed its old level for good |
 | [rolls-late-firmware-silences-more-racks](rolls-late-firmware-silences-more-racks.md) | firmware that silenced racks after its canary had passed went on to every rack |
 | [left-out-canary-frees-its-place](rolls-left-out-canary-frees-its-place.md) | a second canary was patched while the first was down |
 | [rolls-merge-clears-a-bad-patch](rolls-merge-clears-a-bad-patch.md) | a patch that had halted its roll was trusted once its host had changed cells |
 | [rolls-move-and-roll-await-each-other](rolls-move-and-roll-await-each-other.md) | a roll and a move of a `never_canary` guest waited for each other |
+| [move-keeps-an-empty-canary-soaking](rolls-move-keeps-an-empty-canary-soaking.md) | a roll and a move wait for each other while the canary soaks empty |
 | [rolls-never-canary-guest-goes-to-a-canary](rolls-never-canary-guest-goes-to-a-canary.md) | a guest with `never_canary` was the first on an unproven patch |
 | [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
 | [rolls-old-loss-is-blamed-on-a-later-patch](rolls-old-loss-is-blamed-on-a-later-patch.md) | a guest that died before its host's patch halted a roll |
@@ -634,7 +638,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-rehearsal-ignores-the-canary](rolls-rehearsal-ignores-the-canary.md) | a job passed its rehearsal, and failed half way |
 | [rolls-rescue-frees-a-canarys-place](rolls-rescue-frees-a-canarys-place.md) | an urgent evacuation of a canary let the next host be patched |
 | [rolls-restore-hides-a-canary](rolls-restore-hides-a-canary.md) | after a restore, a new roll took a second canary |
+| [rolls-restored-roll-exceeds-its-ceiling](rolls-restored-roll-exceeds-its-ceiling.md) | a restored roll took a host down beside one that it had taken down since the backup |
 | [rolls-restored-roll-skips-its-soaks](rolls-restored-roll-skips-its-soaks.md) | a restored roll soaked no host that was patched after its backup |
+| [rolls-retried-host-is-patched-beside-a-canary](rolls-retried-host-is-patched-beside-a-canary.md) | a host that was retried while away took no place in its roll |
 | [roll-and-move-await-a-canary](rolls-roll-and-move-await-a-canary.md) | a roll and a move waited for each other for ever |
 | [rolls-roll-fails-for-the-room-of-a-discarded-canary](rolls-roll-fails-for-the-room-of-a-discarded-canary.md) | a roll failed for want of room while its first canary stood empty |
 | [rolls-roll-ignores-if-unmovable-for-a-crowded-host](rolls-roll-ignores-if-unmovable-for-a-crowded-host.md) | `if_unmovable` was ignored if each guest fitted, but not all |

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only the simulator's check "nothing stranded". It has no test of its own, and has not been shown on real processes.
+**Test.** `Soaks.ACanaryAwaitsNoRoomFromAnImageThatItKeeps`, and the simulator's check "nothing stranded". It has not been shown on real processes.

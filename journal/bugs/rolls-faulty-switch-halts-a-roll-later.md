@@ -11,6 +11,9 @@ That excuse ends while a second rack that is all patched has outages too. A firs
 
 **What is left.** A rack that first flaps when all of it has the patch looks just like bad firmware, and halts the roll, as Q88 says. So does one with fewer than three hosts.
 
-**Cost.** Firmware that makes only such a rack flap does not halt the roll. That breaks Q88, which stands, so it is a known issue. To end the excuse at the patch's deadline has not been tried.
+**A bug of that fix.** At first the excuse had no end, so firmware that made only such a rack flap never halted the roll. A review of the tests, by a model, found that.
+The excuse now ends once the rack has flapped for the patch's deadline, which is when one long outage halts a roll too.
 
-**Test.** `faulty_switch_halts_a_roll_later`, `one_outage_excuses_flapping_firmware`, and `FaultySwitches.OneThatFailedBeforeItsRackWasPatchedHaltsNoRollAfterwards`.
+**Cost.** Such firmware halts the roll at that deadline, and not after Q88's five minutes. A faulty switch that flaps for so long halts it as well.
+
+**Test.** `faulty_switch_halts_a_roll_later`, whose form `overdue` failed before the excuse had an end, `one_outage_excuses_flapping_firmware`, and `FaultySwitches.*`.

@@ -1,13 +1,14 @@
 """A switch fails before any host of its rack has the patch. When it flaps after all have, the roll blames the patch, and halts.
 
 `--stuck-after-s` is 15, in place of five minutes. A silent host of another rack keeps the roll from ending.
+With `overdue` the rack flaps for longer than the patch's deadline. The patch may be the cause, so the roll must then halt (Q88).
 """
 
 import time
 
 from fleet import main, until
 from promise_scenes import all_hosts_heard
-from roll_scenes import RolledFleet
+from roll_scenes import FORM, RolledFleet
 
 RACK = ["r0h0", "r0h1", "r0h2"]
 PATIENCE_S = 15
@@ -31,6 +32,16 @@ def check():
     flap()
     fleet.post(roll + "/change", not_before=1)
     until(lambda: fleet.get(roll)["hosts"]["done"] == 3, "the rack's patches", 90)
+    if FORM == "overdue":
+        fleet.post(roll + "/change", patch_deadline_s=PATIENCE_S)
+        end = time.monotonic() + 6 * PATIENCE_S
+        while not fleet.get(roll)["halted"]:
+            if time.monotonic() > end:
+                return (
+                    f"the rack has flapped for six deadlines, and the roll is {fleet.story(roll)}"
+                )
+            flap()
+        return None
     end = time.monotonic() + 75  # for its first minute, a spell of outages counts as one
     while time.monotonic() < end:
         flap()

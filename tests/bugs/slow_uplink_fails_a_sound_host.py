@@ -3,6 +3,7 @@
 Breaks P85: "A host fails for the causes that the guide lists, and for no other."
 Cause: the source's test stayed inside its rack, was quick, and so put the blame on the canary (jobs/dispatch.cc).
 With `source` it is the uplink of the source's rack.
+With `alone` the canary's rack has no other open host, so no test can cross its uplink.
 """
 
 from fleet import main, until
@@ -14,6 +15,8 @@ def check():
     fleet.start()
     for name in "abc":
         fleet.boot(name, "r1h0", 16, accesses_per_s=20)
+    if FORM == "alone":
+        fleet.post("hosts/r0h1/cordon")
     fleet.fault("slow", "r1" if FORM == "source" else "r0", mbit=12)
     roll = fleet.roll(["r0h0", "r1h0"], soak_s=2, max_hosts_down=1)
     until(lambda: "slower" in fleet.get(roll).get("held", ""), "the hold", 90)

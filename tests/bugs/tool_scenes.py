@@ -59,6 +59,14 @@ class HandFleet(Fleet):
         shown = self.get(job)
         return shown if shown["state"] in ENDED or shown["halted"] else None
 
+    def why_unfinished(self, roll):
+        """Patches each host that is due. Returns None once the roll has completed."""
+        self.patch_until(lambda: self.has_stopped(roll), 180)
+        if self.get(roll)["state"] != "completed":
+            return (
+                f"each host that was offered has been patched, and the roll is {self.story(roll)}"
+            )
+
     def has_concern(self, kind):
         return any(one["kind"] == kind for one in self.get("status")["concerns"])
 

@@ -71,6 +71,25 @@ TEST(Canaries, AHostThatHasBeenOffSinceARestoreMayBeOne) {
   }
 }
 
+TEST(Canaries, AHostThatIsRetriedWhileAwayIsNotPatchedBesideOne) {
+  Rig rig(1, 3, 4096, {.patch_command = true});
+  rig.submit(kRollAll + std::string("soak_s: 3600 patch_deadline_s: 0 max_hosts_down: 3"));
+  ModelHosts::Host& first = rig.hosts["r0h0"];
+  ASSERT_TRUE(rig.run_until([&] { return !first.powered; }));
+  first.cut = true;
+  rig.run(10s);
+  rig.cell->handle_patched({HostId("r0h0"), {}, JobId("job")}, "exit 3", rig.now);
+  ASSERT_TRUE(rig.run_until([&] { return rig.job().halted(); }));
+  rig.command("skip_host: 'r0h0'");
+  rig.command("resume_job: 'job'");
+  ASSERT_TRUE(rig.run_until([&] { return count_flashed(rig) == 2; }));
+  rig.command("retry_host: 'r0h0'");
+  first.cut = false;
+  EXPECT_FALSE(rig.run_until([&] { return !first.powered; }, 60s));
+  rig.command("skip_host: 'r0h1'");
+  EXPECT_TRUE(rig.run_until([&] { return !first.powered; }, 60s));
+}
+
 // The canary's only guest comes while no leader watches, and its source is then the next to go.
 TEST(Canaries, OneThatCannotBeTimedDoesNotWidenItsRoll) {
   Rig rig(1, 5, 256);
@@ -134,7 +153,9 @@ TEST(FaultySwitches, OneThatFailedBeforeItsRackWasPatchedHaltsNoRollAfterwards) 
     Rig rig(2, 3, 4096);
     rig.hosts["r1h0"].cut = true;  // so that the roll lasts
     rig.run(5s);
-    rig.submit(kRollAll + std::string("patch_deadline_s: 900"));
+    // It flaps for 20 turns, which end just before the deadline.
+    const int deadline_s = 20 * static_cast<int>(to_seconds(calm + 20s));
+    rig.submit(fmt::format("{} patch_deadline_s: {}", kRollAll, deadline_s));
     cut_rack(rig, "r0", true);
     rig.run(10s);
     cut_rack(rig, "r0", false);
@@ -149,6 +170,28 @@ TEST(FaultySwitches, OneThatFailedBeforeItsRackWasPatchedHaltsNoRollAfterwards) 
     }
     rig.hosts["r1h0"].cut = false;
     EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+  }
+}
+
+TEST(FaultySwitches, OneIsNoExcuseForLongerThanThePatchDeadline) {
+  for (const Duration calm : {20s, 45s}) {
+    Rig rig(2, 3, 4096);
+    rig.hosts["r1h0"].cut = true;  // so that the roll lasts
+    rig.run(5s);
+    rig.submit(kRollAll + std::string("patch_deadline_s: 900"));
+    cut_rack(rig, "r0", true);
+    rig.run(10s);
+    cut_rack(rig, "r0", false);
+    ASSERT_TRUE(rig.run_until([&] { return rig.job().hosts().done() == 5; }));
+    const Time start = rig.now;
+    while (!rig.job().halted() && rig.now - start < 1200s) {
+      cut_rack(rig, "r0", true);
+      rig.run(20s);
+      cut_rack(rig, "r0", false);
+      rig.run(calm);
+    }
+    EXPECT_NEAR(to_seconds(rig.now - start), 950, 50);
+    EXPECT_THAT(rig.job().reason(), HasSubstr("is silent after its patch"));
   }
 }
 

@@ -81,6 +81,17 @@ void recall_later_roll(Model& model, const Host& host) {
   }
 }
 
+// A host that was called safe stays closed until it is opened. So this one's turn is over, and in a
+// roll by hand it must not be offered again, unless it lacks the level and its turn comes anew.
+void recall_opening(Model& model, const Host& host) {
+  const Job* job = host.status->job;
+  if (job && job->record->store() != model.leadership.store && host.phase() == Phase::PATCHING &&
+      !model.settings.patch_command && !job->record->has_patch_command() && !host.visit().vouched &&
+      !host.report->stays_closed() && host.report->incarnation() == host.visit().boot) {
+    transition(model, host, Turn::kRefill);
+  }
+}
+
 }  // namespace
 
 // A host that has rebooted since may have only the date left, and no cordon.
@@ -122,6 +133,7 @@ void recall_forgotten(Model& model, const Host& host) {
   hear_missed_words(model, host);
   recall_failure(model, host);
   recall_turn(model, host);
+  recall_opening(model, host);
   doubt_unled_boot(model, host);
 }
 

@@ -132,7 +132,8 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
     tally.unproven += counts;
     tally.in_doubt += !counts && may_be_forgotten_canary(model, *host);
     const std::string& level = job.request().patch_level();
-    const bool is_in_forgotten_patch = host->report->stays_closed() && !host->holds().any();
+    const bool is_in_forgotten_patch =
+        host->report->stays_closed() && !host->holds().has(Hold::kFailure);
     tally.repatches_one |= host->phase() == Phase::EMPTYING && is_in_forgotten_patch &&
                            !level.empty() && host->intent->untried_level == level;
     if (is_unproven(*host) && host->findings().is_set_aside) {
@@ -304,7 +305,8 @@ void note_progress(Model& model, const Job& job) {
   const auto is_timed = [&](const Host* host) {
     const bool is_patched = host->phase() == Phase::PATCHING || host->phase() == Phase::CHECKING;
     return (is_patched && job.request().patch_deadline_s() > 0) ||
-           (host->is_soaking() && host->watch.soak.counted_at && !awaits_speed_test(job, *host));
+           (host->is_soaking() && host->watch.soak.counted_at &&
+            soak_left(model, job, *host) > 0s && !awaits_speed_test(job, *host));
   };
   const auto advances = [&](const Migration* migration) {
     return model.job_of(*migration) == &job && model.now() - migration->progress->advanced_at < 2s;

@@ -43,6 +43,18 @@ bool is_empty(const Host& host) {
                              [](const Migration* move) { return move->status->one_sided; });
 }
 
+// Whether its own roll took it down after the backup from which that roll was restored.
+bool went_down_since_backup(const Job& job, const Host& host) {
+  return job.is(Request::rolling) && job.record->was_restored() &&
+         host.phase() <= Phase::EMPTYING && host.status->reachable &&
+         !host.status->recorded.quarantined && is_in_forgotten_patch(host) && is_empty(host);
+}
+
+// Hosts that are down already don't count against each other, or each would wait for the other.
+bool are_both_down_already(const Job& job, const Host& next, const Host& other) {
+  return went_down_since_backup(job, next) && went_down_since_backup(job, other);
+}
+
 void ask(Model& model, const Job& job, const Host& host, Patch::Step step) {
   Attempt::Visit& visit = model.edit(host).attempt.visit;
   visit.run = Run::kAsked;
@@ -57,7 +69,8 @@ void ask(Model& model, const Job& job, const Host& host, Patch::Step step) {
 bool rack_can_spare(const Model& model, const Job& job, const Host& next) {
   const uint32_t ceiling = job.request().max_hosts_down_per_rack();
   const auto is_down_there = [&](const Host* host) {
-    return host != &next && host->rack() == next.rack() && counts_as_down(model, job, *host);
+    return host != &next && host->rack() == next.rack() && counts_as_down(model, job, *host) &&
+           !are_both_down_already(job, next, *host);
   };
   return ceiling == 0 || std::ranges::count_if(job.status->hosts, is_down_there) < ceiling;
 }
@@ -75,8 +88,9 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
   if (!has_failed(host)) {
     // A forgotten roll's canary goes first, so that no second host gets an untried patch.
     if (phase == Phase::WAITING && is_in_forgotten_patch(host) &&
-        (has_untried_patch(host) || is_down_for_forgotten_roll(job, host)) && is_empty(host) &&
-        job.may_start_moves()) {
+        (has_untried_patch(host) || is_down_for_forgotten_roll(job, host) ||
+         went_down_since_backup(job, host)) &&
+        is_empty(host) && job.may_start_moves()) {
       return transition(model, host, Turn::kBegin);
     }
     // It still has the old firmware, so a rescue needs its room.
@@ -97,19 +111,23 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
   }
   if (phase != Phase::EMPTYING || !report.cordoned() || !is_empty(host)) return;
   const uint32_t others = down - counts_as_down(model, job, host);
-  if (!below(others, job.watch.width) || !rack_can_spare(model, job, host)) return;
+  const auto waits_too = [&](const Host* other) {
+    return other != &host && are_both_down_already(job, host, *other);
+  };
+  const auto waiting = static_cast<uint32_t>(std::ranges::count_if(job.status->hosts, waits_too));
+  if (!below(others - std::min(others, waiting), job.watch.width) ||
+      !rack_can_spare(model, job, host))
+    return;
   if (!take_place(job, hardware_of(host))) return;
   down = others + 1;
   transition(model, host, Turn::kLatch);
 }
 
-// A host that is retried while it is away is down whatever the ceiling, but its command must wait.
-// Hosts that wait don't count, or each would wait for the other. But such a host goes after all the
-// others, since an earlier leader's run may still go on there.
+// The ceiling may have fallen since the host was latched. Hosts that wait for their commands don't
+// count, or each would wait for the other.
 bool has_room_to_patch(const Model& model, const Job& job, const Host& next) {
   const auto is_busy = [&](const Host* host) {
-    const bool waits = host->phase() == Phase::PATCHING && host->visit().run == Run::kNotAsked &&
-                       (host->visit().awaits_room || !next.visit().awaits_room);
+    const bool waits = host->phase() == Phase::PATCHING && host->visit().run == Run::kNotAsked;
     return counts_as_down(model, job, *host) && !waits;
   };
   const auto is_busy_there = [&](const Host* host) {
@@ -196,6 +214,11 @@ void advance_patching(Model& model, const Job& job, const Host& host) {
   if (!has_command) model.recheck_orders(host);
   if (step == Run::kAsked && job.is_stopped()) model.edit(host).attempt.visit.run = Run::kNotAsked;
   const bool is_vouched_for = host.visit().vouched.has_value();
+  // It was retried while it was away, and so has yet to ask for a place, as any other retry does.
+  // By hand, a reboot meanwhile was its patch.
+  if (host.visit().awaits_room && !is_vouched_for && (has_command || !status.rebooted_for_patch)) {
+    return transition(model, host, Turn::kRefill);
+  }
   if (step == Run::kNotAsked && !is_vouched_for && status.rebooted_for_patch &&
       (has_command || report.safe_to_reboot())) {
     return patch_in_this_boot(model, host);
@@ -256,7 +279,7 @@ Phase::Phase first_phase(const Request& request, const Host& host) {
 
 // A run goes on though its host has failed or been skipped, or its roll has been cancelled.
 bool counts_as_down(const Model& model, const Job& job, const Host& host) {
-  if (is_down(host) || is_down_for_forgotten_roll(job, host))
+  if (is_down(host) || is_down_for_forgotten_roll(job, host) || went_down_since_backup(job, host))
     return !is_written_off(model, job, host);
   if (may_be_down_unrecorded(model, job, host)) return true;
   return job.is(Request::rolling) && host.phase() != Phase::DONE &&
@@ -300,12 +323,15 @@ bool may_be_down_unrecorded(const Model& model, const Job& job, const Host& host
 }
 
 bool is_down_for_forgotten_roll(const Job& job, const Host& host) {
-  if (!job.is(Request::rolling) || host.phase() != Phase::WAITING || host.holds().any() ||
+  if (!job.is(Request::rolling) || host.phase() != Phase::WAITING ||
       host.intent->untried_level != job.request().patch_level()) {
     return false;
   }
-  return is_in_forgotten_patch(host) ||
-         (!host.status->reachable && !shows_level(job.request(), host));
+  if (is_in_forgotten_patch(host)) return true;
+  // Neither a cordon nor the end of its roll stops a flash.
+  const bool is_closed =
+      host.report->stays_closed() && !has_failed(host) && !host.status->reopening;
+  return !shows_level(job.request(), host) && (is_closed || !host.status->reachable);
 }
 
 void note_forgotten_run(Model& model, const Job& job, const Host& host) {

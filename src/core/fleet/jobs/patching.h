@@ -22,8 +22,9 @@ bool is_unheard_since_restore(const Model& model, const Host& host);
 // Whether the store was restored, and the host may have gone down for its patch since the backup.
 bool may_be_down_unrecorded(const Model& model, const Job& job, const Host& host);
 
-// Whether a roll that the store has forgotten is giving it this roll's patch. It then takes a place
-// among the hosts that are down and unproven, until this roll can take it over.
+// Whether a roll that has ended, or that the store has forgotten, is giving it this roll's patch.
+// It then takes a place among the hosts that are down and unproven, until this roll can take it
+// over.
 bool is_down_for_forgotten_roll(const Job& job, const Host& host);
 // Of a host that is unheard since a restore, only its patch lock tells that, and not for long.
 void note_forgotten_run(Model& model, const Job& job, const Host& host);

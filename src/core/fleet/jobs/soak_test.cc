@@ -58,6 +58,43 @@ TEST(Soaks, ARollWhoseHostsMayGetNoGuestGoesOnOnlyByEmptySoaks) {
   }
 }
 
+// The canary's guest is lost as it leaves, and the next one does not fit beside its image.
+TEST(Soaks, ACanaryAwaitsNoRoomFromAnImageThatItKeeps) {
+  Rig rig(1, 4, 1024);
+  rig.create("first", "r0h1", 768);
+  rig.create("second", "r0h2", 768);
+  rig.submit(roll("r0h0") + "hosts: 'r0h1' hosts: 'r0h2' max_failed_hosts: -1");
+  ASSERT_TRUE(await_soak(rig));
+  const std::string lost = rig.hosts["r0h0"].images.begin()->first;
+  rig.submit("kind: migrate destination: 'r0h3' vm: '" + lost + "'", "move");
+  rig.hosts.pages_per_step = 1024;
+  rig.hosts.power_off(rig.await(lost, wire::GuestReport::SPLIT));
+  rig.run(5s);
+  rig.command("declare_dead { host: 'r0h3' }");
+  ASSERT_EQ(&rig.await(lost, wire::GuestReport::KEPT), &rig.hosts["r0h0"]);
+  EXPECT_TRUE(rig.run_until([&] { return count_flashed(rig) == 3; }, 60s));  // r0h3 is off
+}
+
+// A retry empties r0h0 while r0h1 is the canary, and no other guest may go there.
+TEST(Soaks, AMoveToAHostThatAwaitsTheCanaryDoesNotKeepThatSoakingForEver) {
+  Rig rig(1, 3, 2048);
+  rig.create("web", "r0h2", 512);
+  rig.create("gold", "r0h2", 512);
+  keep_off_canaries(rig, "name=gold");
+  rig.submit(roll());
+  ASSERT_TRUE(rig.run_until([&] { return count_flashed(rig) == 1; }));
+  rig.hosts["r0h0"].self.set_memory_pages(1);
+  ASSERT_TRUE(rig.run_until([&] { return rig.job().halted(); }));
+  rig.hosts["r0h0"].self.set_memory_pages(rig.hosts["r0h1"].self.memory_pages());
+  rig.command("skip_host: 'r0h0'");
+  rig.command("resume_job: 'job'");
+  ASSERT_TRUE(rig.run_until([&] { return count_flashed(rig) == 2; }));
+  rig.command("retry_host: 'r0h0'");
+  rig.submit("kind: migrate vm: 'web' destination: 'r0h0'", "move");
+  EXPECT_TRUE(rig.run_until([&] { return rig.job("move").ended_at() > 0; }, 400s));
+  EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+}
+
 TEST(Soaks, ACordonOfAFewSecondsLeavesTheCanaryItsPlace) {
   Rig rig(1, 3, 2048);
   rig.create("vm", "r0h2", 512);

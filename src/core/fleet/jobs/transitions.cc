@@ -100,7 +100,8 @@ void transition(Model& model, const Host& host, Turn turn) {
   note_for_report(host, attempt, row);
   if (turn == Turn::kJoin) attempt.before.rate = 0;
   if (row.evidence != kKept) attempt.patch_began_at = 0;
-  if (row.evidence == kBegun) attempt.before = baseline_of(host);
+  // A host that was retried while away is still compared with what it was before its first run.
+  if (row.evidence == kBegun && !attempt.visit.awaits_room) attempt.before = baseline_of(host);
   if (row.evidence == kBegun && row.to != kWatched) intent.uncleared_by.clear();
   if (turn == Turn::kSaidSafe || row.to == kProven) intent.untried_level.reset();
   if (row.to == kLatching || row.to == kPatching || row.to == kSoaking) {
@@ -117,13 +118,15 @@ void transition(Model& model, const Host& host, Turn turn) {
 
   const bool stays_done =
       attempt.phase() == Phase::DONE && Attempt::phase_of(row.to) == Phase::DONE;
+  const bool is_yet_to_run =
+      turn == Turn::kRefill || turn == Turn::kLatch || turn == Turn::kRebootedUnasked;
   if (!stays_done) {
-    attempt.visit = {.boot = host.status->recorded.incarnation,
-                     .batch = model.batch,
-                     .since = model.awake(),
-                     .awaits_room = turn == Turn::kRetryAway ||
-                                    (row.to == kPatching && attempt.visit.awaits_room),
-                     .vouched = row.to == kChecking ? attempt.visit.vouched : std::nullopt};
+    attempt.visit = {
+        .boot = host.status->recorded.incarnation,
+        .batch = model.batch,
+        .since = model.awake(),
+        .awaits_room = turn == Turn::kRetryAway || (is_yet_to_run && attempt.visit.awaits_room),
+        .vouched = row.to == kChecking ? attempt.visit.vouched : std::nullopt};
   }
   attempt.stage = row.to;
   if (const Job* job = model.job_of(host)) note_level(model, *job, host);

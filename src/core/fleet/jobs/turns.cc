@@ -66,7 +66,8 @@ bool is_idle(const Model& model, const Job& job) {
     const bool is_cut = !move->source->status->reachable || !move->destination->status->reachable;
     return model.job_of(*move) == &job && (job.request().max_in_flight() > 0 || !is_cut);
   };
-  return (job.watch.awaits_place || std::ranges::any_of(job.status->hosts, is_out_of_reach)) &&
+  return (job.watch.awaits_place || hosts_down_out_of_turn(job) > 0 ||
+          std::ranges::any_of(job.status->hosts, is_out_of_reach)) &&
          std::ranges::none_of(job.status->hosts, needs_turn) &&
          std::ranges::none_of(model.totals->in_flight, takes_share);
 }
@@ -100,6 +101,15 @@ bool is_turn_awaited(const Job& job) {
   return job.record->takes_turns() &&
          (!job.watch.news_at ||
           std::ranges::any_of(job.watch.other_parts | std::views::values, awaits_turn));
+}
+
+uint32_t hosts_down_out_of_turn(const Job& job) {
+  if (!job.record->was_restored()) return 0;
+  uint64_t down = 0;
+  for (const auto& [cell, part] : job.watch.other_parts) {
+    if (!part.after_cell().empty() || part.turn_has_passed()) down += part.hosts_down();
+  }
+  return std::min<uint64_t>(down, job.watch.width);
 }
 
 void take_turns(Model& model, const Job& job) {

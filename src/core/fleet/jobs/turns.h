@@ -14,6 +14,9 @@ bool has_news(const Model& model, const Job& job);
 bool has_had_its_turn(const api::Job& part);
 // Whether another cell may take over this one's share of the ceilings.
 bool is_turn_awaited(const Job& job);
+// In a restored roll, the hosts that other cells took down in turns which the store has forgotten.
+// They count against this cell's share, so it may have to pass its turn to those cells.
+uint32_t hosts_down_out_of_turn(const Job& job);
 
 void take_turns(Model& model, const Job& job);
 

@@ -53,7 +53,7 @@ struct Attempt {
     Time since;          // by Model::awake()
     Run run = Run::kNotAsked;
     Stamp ran_at = 0;          // a report that echoes this was made after the command's end
-    bool awaits_room = false;  // it was retried while away, and its command has not been asked for
+    bool awaits_room = false;  // it was retried while away, and has not been called safe since
     std::optional<PendingOrder> vouched;  // an operator has said that it is patched
     Failure failure;                      // none if it was only skipped
     bool is_skipped = false;

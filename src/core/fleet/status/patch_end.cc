@@ -71,4 +71,10 @@ bool is_to_adopt_level(const Host& host) {
          host.report->level_in_file() == job->request().patch_level();
 }
 
+bool may_be_reading_its_level(const Model& model, const Job& job, const Host& host) {
+  return job.is(api::JobRequest::rolling) && host.phase() == Phase::DONE &&
+         !job.request().patch_level().empty() && !shows_level(job.request(), host) &&
+         model.awake() < std::max(host.visit().since, model.leadership.start) + kTimeToReadLevel;
+}
+
 }  // namespace ferry::fleet

@@ -18,5 +18,7 @@ bool is_to_run_again(const Job& job, const Host& host);
 std::string why_patch_has_not_ended(const Model& model, const Job& job, const Host& host);
 // Whether its agent is to take the level in its file for the host's, with no reboot.
 bool is_to_adopt_level(const Host& host);
+// Whether it has only just been opened without the roll's level, which its file may have.
+bool may_be_reading_its_level(const Model& model, const Job& job, const Host& host);
 
 }  // namespace ferry::fleet
