@@ -261,5 +261,29 @@ TEST(SlowUplinks, OneIsToldFromSlowFirmware) {
   }
 }
 
+// It gets eight times as quick once the test is over, but is still far too slow.
+TEST(SlowUplinks, OneWhoseSpeedVariesFailsNoSoundHost) {
+  for (const uint64_t slowdown : {1, 20}) {
+    Rig rig(2, 2, 4096, {.stuck_job = 60s});
+    rig.hosts.pages_per_step = 4096;
+    for (auto& [name, host] : rig.hosts.hosts) host.self.set_link_mbit(2700);
+    for (const char* guest : {"a", "b"}) rig.create(guest, "r1h0", 1024);
+    rig.create("small", "r1h0", 256);
+    rig.hosts.uplink_slowdowns["r1"] = 160;
+    rig.submit(
+        "kind: rolling hosts: ['r0h0', 'r1h0'] patch_level: 'new' canary_hosts: 1 soak_s: 20 "
+        "max_hosts_down: 1");
+    ASSERT_TRUE(rig.run_until([&] { return !rig.job().held().empty(); }));
+    ASSERT_TRUE(rig.run_until([&] {
+      return rig.vm("small").host() == "r0h1" && rig.vm("small").state() == api::Vm::running;
+    }));
+    rig.hosts.uplink_slowdowns["r1"] = 20;
+    rig.hosts["r0h0"].slowdown = slowdown;
+    rig.run_until([&] { return rig.job().halted() || rig.job().ended_at() > 0; }, 3000s);
+    EXPECT_EQ(rig.job().state(), slowdown > 1 ? api::Job::paused : api::Job::completed)
+        << rig.job().reason();
+  }
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing::canaries

@@ -162,16 +162,31 @@ void forget_slow_sources(Model& model, const Host& host) {
   judge(model, host);
 }
 
+// A congested uplink is several times slower in one second than in the next. So a source is not
+// quick for outdoing itself. The bar is well above that for a slow host, or one reading that is too
+// high would clear both the source and slow firmware.
+bool is_still_slow(const Host& source, double rate) {
+  double usual = from_mbit(source.report->link_mbit());
+  for (const Migration* move : *source.migrations) {
+    usual = std::max(usual, move->destination->attempt().before.rate);
+  }
+  return rate * kGrey < usual;
+}
+
 // A slow path is its source's doing if its destination lacks the patch, or has since been quick.
 void note_slow_sources(const Model& model, const Job& job) {
   for (const auto& [names, path] : model.experience->paths) {
     if (path.slow.rate == 0 || !is_untouched(job, *path.source)) continue;
     if (!is_untouched(job, *path.destination) && path.slow.destination_showed == 0) continue;
+    if (path.slow.source_showed > 0 && is_still_slow(*path.source, path.slow.source_showed))
+      continue;
     path.source->watch.slow_send_rate = path.slow.source_showed > 0 ? 0 : path.slow.source_rate;
   }
   for (const Host* host : job.status->hosts) {
     double& most = host->watch.slow_send_rate;
-    if (most > 0 && sent_by(*host) > kGrey * most) most = 0;  // it has recovered
+    if (most == 0) continue;
+    const double rate = sent_by(*host);
+    if (rate > kGrey * most && !is_still_slow(*host, rate)) most = 0;  // it has recovered
   }
 }
 
