@@ -5,6 +5,7 @@ import signal
 import socket
 import ssl
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -171,6 +172,10 @@ def test_sighup_brings_new_tokens_and_certificates(plane, api):
     bob = {"Authorization": "Bearer 0123456789abcdef"}
     wait_until(lambda: api.call("GET", "/v1/status", None, bob)[0] == 200, "bob is let in")
     assert certificate() != old and api.connection.sock is connection
+    # The hosts of c0's cell may connect again, and the next test begins with a fleet at rest.
+    wait_until(lambda: '"reloaded"' in (plane.folder / "c0.log").read_text(), "c0 has reloaded")
+    is_calm = lambda: not any("reason" in host for host in api.items("/v1/hosts"))
+    wait_until(lambda: is_calm() and not time.sleep(0.5) and is_calm(), "every host is back")
 
 
 def test_a_host_speaks_only_for_itself(plane, api):
