@@ -38,7 +38,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (733)
+## Fixed (734)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -742,6 +742,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-passes-members-it-did-not-compare](store-status-passes-members-it-did-not-compare.md) | `status` exited with 0 beside a member whose records differed |
 | [store-of-five-confirms-on-two-disks](store-store-of-five-confirms-on-two-disks.md) | a store of five confirmed writes that only two disks held |
 | [two-restores-confirm-writes-at-once](store-two-restores-confirm-writes-at-once.md) | two members that were both restored confirmed writes in two stores |
+| [suite-api-test-races-with-a-reload](suite-api-test-races-with-a-reload.md) | a test took its first picture of the fleet while hosts were connecting again |
 | [suite-audit-forgets-the-leaders-cut](suite-audit-forgets-the-leaders-cut.md) | the audit blamed a leader for presuming a loss too soon |
 | [suite-dashboards-job-ends-too-soon](suite-dashboards-job-ends-too-soon.md) | a browser's test waited in vain to see a resumed job run |
 | [suite-frozen-host-runs-on](suite-frozen-host-runs-on.md) | a move could finish on a host that the lab had frozen |
