@@ -58,5 +58,5 @@ The first 33,000 seeds found [three](bugs/jobs-anothers-selector-fails-a-job.md)
 | 37,000, and 15,000 with `--restores`, with that fix and a draft of the next fixes of rolls | two to a width, and [one hang](bugs/rolls-move-keeps-an-empty-canary-soaking.md) |
 
 In both of the last two widths, an operator retried a failed host while it was silent or off. It was patched again while another of its kind was unproven, since such a retry takes no canary's place.
-Those two bugs are open, so policies, selectors and the rule for widths need `--policies`.
+[That bug](bugs/rolls-retried-host-is-patched-beside-a-canary.md) and the hang have since been fixed. Policies, selectors and the rule for widths still need `--policies`.
 So do runs with more jobs at once. One of 16,000 later seeds had such a run end with "the last job is failed": the operator took every host for open while a cancelled job's order to close one was still on its way. That is the simulator's error, and has not been mended.

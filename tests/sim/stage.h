@@ -47,8 +47,9 @@ struct Setup {
   uint64_t intruder_percent = 10;  // of the runs
   bool restores = false;  // a store that goes back gets a new id, as one from a backup does
   bool grey = false;
-  // Draws policies and selectors, and checks each roll's width. It is off because two bugs that it
-  // finds are open (journal/simulator-campaigns.md). Turn it on for good once they are fixed.
+  // Draws policies and selectors, and checks each roll's width. It is off because the simulated
+  // operator then errs in a few runs (journal/simulator-campaigns.md). Turn it on once that is
+  // mended.
   bool policies = false;
 };
 

@@ -90,6 +90,24 @@ TEST(Canaries, AHostThatIsRetriedWhileAwayIsNotPatchedBesideOne) {
   EXPECT_TRUE(rig.run_until([&] { return !first.powered; }, 60s));
 }
 
+TEST(Restores, TwoHostsThatAreDownInOnePlaceDoNotAwaitEachOther) {
+  Rig rig(1, 3, 4096, {.patch_command = true});
+  rig.reboots_safe_hosts = false;
+  rig.submit("kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 0 max_hosts_down: 1");
+  rig.run(5s);
+  rig.depose();
+  wire::Report& later = rig.hosts["r0h2"].self;
+  later.set_cordoned(true);
+  later.set_stays_closed(true);
+  ++rig.store_id;
+  rig.elect();
+  rig.run(5s);
+  rig.reboots_safe_hosts = true;
+  rig.command("resume_job: 'job'");
+  EXPECT_TRUE(rig.run_until([&] { return !rig.hosts["r0h0"].powered; }, 20s));
+  EXPECT_EQ(count_flashed(rig), 1U);
+}
+
 // The canary's only guest comes while no leader watches, and its source is then the next to go.
 TEST(Canaries, OneThatCannotBeTimedDoesNotWidenItsRoll) {
   Rig rig(1, 5, 256);

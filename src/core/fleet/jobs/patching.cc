@@ -43,9 +43,10 @@ bool is_empty(const Host& host) {
                              [](const Migration* move) { return move->status->one_sided; });
 }
 
-// Whether its own roll took it down after the backup from which that roll was restored.
+// Whether its own roll took it down after the backup from which that roll was restored. In a roll
+// that is stuck, such a host may itself wait for one that it would hold up.
 bool went_down_since_backup(const Job& job, const Host& host) {
-  return job.is(Request::rolling) && job.record->was_restored() &&
+  return job.is(Request::rolling) && job.record->was_restored() && !job.record->view().stuck() &&
          host.phase() <= Phase::EMPTYING && host.status->reachable &&
          !host.status->recorded.quarantined && is_in_forgotten_patch(host) && is_empty(host);
 }
@@ -87,10 +88,10 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
   const Phase::Phase phase = host.phase();
   if (!has_failed(host)) {
     // A forgotten roll's canary goes first, so that no second host gets an untried patch.
-    if (phase == Phase::WAITING && is_in_forgotten_patch(host) &&
-        (has_untried_patch(host) || is_down_for_forgotten_roll(job, host) ||
-         went_down_since_backup(job, host)) &&
-        is_empty(host) && job.may_start_moves()) {
+    const bool goes_first = (is_in_forgotten_patch(host) && has_untried_patch(host)) ||
+                            is_down_for_forgotten_roll(job, host) ||
+                            went_down_since_backup(job, host);
+    if (phase == Phase::WAITING && goes_first && is_empty(host) && job.may_start_moves()) {
       return transition(model, host, Turn::kBegin);
     }
     // It still has the old firmware, so a rescue needs its room.
@@ -128,7 +129,9 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
 bool has_room_to_patch(const Model& model, const Job& job, const Host& next) {
   const auto is_busy = [&](const Host* host) {
     const bool waits = host->phase() == Phase::PATCHING && host->visit().run == Run::kNotAsked;
-    return counts_as_down(model, job, *host) && !waits;
+    const bool awaits_place =
+        went_down_since_backup(job, *host) && !model.locked_hosts.contains(host->name());
+    return counts_as_down(model, job, *host) && !waits && !awaits_place;
   };
   const auto is_busy_there = [&](const Host* host) {
     return host->rack() == next.rack() && is_busy(host);
