@@ -38,7 +38,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (734)
+## Fixed (735)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -713,6 +713,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |
 | [store-backup-hangs](store-backup-hangs.md) | a backup waited for ever for a member that had just died |
 | [backup-keeps-a-corrupt-alarm](store-backup-keeps-a-corrupt-alarm.md) | a backup under the alarm CORRUPT replaced the good one |
+| [store-backup-replaces-a-fifo](store-backup-replaces-a-fifo.md) | `ferry-store backup` replaced a FIFO or a device with a file |
 | [backup-replaces-a-link](store-backup-replaces-a-link.md) | `backup LINK` replaced the link, and left the file on the other disk old |
 | [store-copy-and-its-source-wait-for-each-other](store-copy-and-its-source-wait-for-each-other.md) | a member that had copied damage, and the damaged one, waited for each other |
 | [store-copy-of-two-databases](store-copy-of-two-databases.md) | a sound member that was sent a snapshot called itself damaged, and left the store without a majority |
