@@ -60,3 +60,6 @@ The first 33,000 seeds found [three](bugs/jobs-anothers-selector-fails-a-job.md)
 In both of the last two widths, an operator retried a failed host while it was silent or off. It was patched again while another of its kind was unproven, since such a retry takes no canary's place.
 [That bug](bugs/rolls-retried-host-is-patched-beside-a-canary.md) and the hang have since been fixed. Policies, selectors and the rule for widths still need `--policies`.
 So do runs with more jobs at once. One of 16,000 later seeds had such a run end with "the last job is failed": the operator took every host for open while a cancelled job's order to close one was still on its way. That is the simulator's error, and has not been mended.
+
+After the fixes of retried hosts and restored rolls, 30,000 seeds from 5,130,000,000 ran with `--restores`. Two failed, and both fail without those fixes too. Neither has been mended.
+In 5130008142 the checker crashes, as a leader calls a guest lost that the checker has no entry for. In 5130003240 a patch begins while a patched host is silent. By its trace, an unpatched host of that rack had just been silent too, which the leader saw and the checker did not.

@@ -279,13 +279,13 @@ TEST(SlowUplinks, OneIsToldFromSlowFirmware) {
   }
 }
 
-// It gets eight times as quick once the test is over, but is still far too slow.
+// It gets eight times as quick when no guest is left for a test, but is still far too slow.
 TEST(SlowUplinks, OneWhoseSpeedVariesFailsNoSoundHost) {
   for (const uint64_t slowdown : {1, 20}) {
     Rig rig(2, 2, 4096, {.stuck_job = 60s});
     rig.hosts.pages_per_step = 4096;
     for (auto& [name, host] : rig.hosts.hosts) host.self.set_link_mbit(2700);
-    for (const char* guest : {"a", "b"}) rig.create(guest, "r1h0", 1024);
+    rig.create("large", "r1h0", 1024);
     rig.create("small", "r1h0", 256);
     rig.hosts.uplink_slowdowns["r1"] = 160;
     rig.submit(
