@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (19)
+## Open (21)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
@@ -17,6 +17,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-crash-leaves-a-phantom-domain](libvirt-crash-leaves-a-phantom-domain.md) | a crash of libvirtd as it starts a new VM leaves a paused domain for ever |
 | [libvirt-define-on-a-waiting-copy](libvirt-define-on-a-waiting-copy.md) | a `virsh define` on a waiting copy succeeds, and the VM lacks it after an abort |
 | [libvirt-drops-a-domain](libvirt-drops-a-domain.md) | libvirt drops a running domain from its list when it refuses to define it |
+| [libvirt-failing-uefi-disk-pins-a-vm](libvirt-failing-uefi-disk-pins-a-vm.md) | after one failed flush of its UEFI variables a VM can never leave its host |
+| [libvirt-hung-uefi-file-stops-an-arrived-vm](libvirt-hung-uefi-file-stops-an-arrived-vm.md) | a VM runs on neither host while its destination's disk for UEFI variables hangs |
 | [libvirt-power-cut-leaves-a-tpm-on-the-source](libvirt-power-cut-leaves-a-tpm-on-the-source.md) | a source that loses power at the end of a move keeps the TPM's secrets |
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
@@ -38,7 +40,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (735)
+## Fixed (736)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -470,6 +472,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-hung-data-disk-strands-a-vm](libvirt-hung-data-disk-strands-a-vm.md) | a real VM could not leave a host whose data disk hung |
 | [libvirt-hung-destination-holds-a-move](libvirt-hung-destination-holds-a-move.md) | a destination whose data disk hung neither took a real VM nor refused it |
 | [libvirt-hung-storage-freezes-the-vm](libvirt-hung-storage-freezes-the-vm.md) | a whole VM stood still while the storage of an idle disk hung |
+| [libvirt-hung-uefi-disk-freezes-a-leaving-vm](libvirt-hung-uefi-disk-freezes-a-leaving-vm.md) | a move stopped a VM for as long as its source's disk for UEFI variables hung |
 | [libvirt-keeper-deletes-a-definition](libvirt-keeper-deletes-a-definition.md) | an enrolled VM lost its definition if its `ferry-qemu` died in a handover while libvirtd was down |
 | [libvirt-keeper-of-reverts](libvirt-keeper-of-reverts.md) | the keeper of reverts let a VM start without an enrolment |
 | [libvirt-killed-vm-shut-itself-down](libvirt-killed-vm-shut-itself-down.md) | a VM that a signal had killed was said to have shut itself down |
