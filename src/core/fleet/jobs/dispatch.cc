@@ -1,4 +1,5 @@
 #include "core/fleet/jobs/dispatch.h"
+#include "core/fleet/jobs/turns.h"
 
 #include <fmt/format.h>
 
@@ -43,6 +44,20 @@
 
 namespace ferry::fleet {
 namespace {
+
+// After a job's ceiling is lowered, other cells may have more in flight than their new shares.
+uint32_t moves_beyond_other_shares(const Job& job) {
+  const uint32_t ceiling = job.request().max_in_flight();
+  if (ceiling == 0 || !job.record->view().has_first_request()) return 0;
+  uint32_t all = job.record->max_in_flight();
+  for (const auto& [cell, part] : job.watch.other_parts) {
+    // Until it has the change it may start more.
+    const bool has_turn = part.after_cell().empty() && !has_had_its_turn(part);
+    const bool lacks_change = has_turn && below(ceiling, part.request().max_in_flight());
+    all += lacks_change ? ceiling : part.vms().moving();
+  }
+  return all - std::min(all, ceiling);
+}
 
 // A host that is heard only over the fallback network gets no new move, unless a job asks for that.
 bool lacks_network(const Model& model, const Host& host) {
@@ -376,6 +391,7 @@ class Survey {
     jobs.push_back(&job);
     layout.jobs.push_back(
         {.max_in_flight = job.record->max_in_flight(),
+         .used_elsewhere = moves_beyond_other_shares(job),
          .max_per_host = request.max_per_host(),
          .max_per_rack = request.max_per_rack(),
          .max_hosts_down = job.watch.width > 0 ? job.watch.width : share_of_hosts_down(*job.record),

@@ -142,10 +142,16 @@ Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& co
       change.has_max_hosts_down() ? command.max_hosts_down() : share_of_hosts_down(record);
   request = changed(before, change);
   set_share_of_hosts_down(record, share);
-  if (command.takes_turns()) {
+  // A part that is left with no share takes another's, once that one is through.
+  const auto leaves_one_out = [](uint32_t ceiling, const auto& shares) {
+    return ceiling > 0 && std::ranges::count(shares, 0U) > 0;
+  };
+  if (command.takes_turns() ||
+      leaves_one_out(change.max_in_flight(), command.shared().in_flight()) ||
+      leaves_one_out(change.max_hosts_down(), command.shared().hosts_down())) {
     record.set_takes_turns(true);
-    view.set_turn_has_passed(true);
   }
+  if (command.takes_turns()) view.set_turn_has_passed(true);
   // A move that was prepared under a higher ceiling must not be let go under this one.
   const auto is_lower = [](uint32_t now, uint32_t was) { return now > 0 && below(now, was); };
   const bool is_tighter = is_lower(request.max_in_flight(), before.max_in_flight()) ||

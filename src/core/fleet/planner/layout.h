@@ -151,6 +151,7 @@ struct Layout {
   // A ceiling of 0 is none.
   struct Job {
     uint32_t max_in_flight = 0;
+    uint32_t used_elsewhere = 0;  // of that ceiling, by other cells
     uint32_t max_per_host = 0;
     uint32_t max_per_rack = 0;
     uint32_t max_hosts_down = 0;

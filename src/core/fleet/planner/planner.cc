@@ -267,7 +267,9 @@ class Planner {
   Choice choose_destination(const Guest& guest, const Links& links) {
     const Layout::Job& job = layout_.jobs[guest.job];
     if (!below(all_flows_, layout_.max_in_flight)) return Wait::kJobCeiling;
-    if (!below(job_flows_[guest.job], job.max_in_flight)) return Wait::kJobCeiling;
+    if (!below(job_flows_[guest.job] + job.used_elsewhere, job.max_in_flight)) {
+      return Wait::kJobCeiling;
+    }
     if (!below(host_flows_[guest.host].out, job.max_per_host)) return Wait::kHostCeiling;
     if (!job.fill && !guest.tests_its_host && !links.can_send(guest.host)) return Wait::kSourceLink;
 
