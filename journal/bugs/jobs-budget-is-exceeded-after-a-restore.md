@@ -4,7 +4,7 @@
 
 **How it showed.** A guest was split in one cell, a backup was restored, and another cell moved a second guest of its budget. Either the backup called both ends of the first move dead, and their switch was down. Or the guest had got its label since the backup, and its destination's agent was down.
 
-**Cause.** A cell's count was taken to be complete without the hosts that were dead, even if only a backup said so. And labels were learned again only from a guest's latest copy.
+**Cause.** A cell's count was taken to be complete without the hosts that were dead, even if only a backup said so. And labels were learned again only from an image that ran.
 
 **Fix.** A host that only a backup calls dead counts as unheard. While a move's destination is unheard, the labels are taken from its source.
 

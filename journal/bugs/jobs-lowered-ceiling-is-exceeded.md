@@ -8,8 +8,6 @@
 
 **Fix.** After a change, what the other cells have in flight beyond the rest of the ceiling counts against a cell's share. A cell that is not known to have the lower ceiling counts as using all of it. A change that leaves any part without a share makes every part take turns.
 
-**What it does not cover.** A new leader goes by its share alone until it has news of the other cells.
-
 **Test.** `lowered_ceiling_lets_another_cell_start_moves` and `retries_in_two_cells_exceed_a_lowered_ceiling` failed before.
 
-**Cost.** After a ceiling is lowered, no cell starts a move for about half a second, or for as long as a cell that missed the change has no leader.
+**Cost.** After a ceiling is lowered, no cell starts a move for about half a second, and nor does a new leader until it has news of the job's other cells. Both waits last while one of those has no leader.

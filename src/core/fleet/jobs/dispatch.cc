@@ -49,6 +49,8 @@ namespace {
 uint32_t moves_beyond_other_shares(const Job& job) {
   const uint32_t ceiling = job.request().max_in_flight();
   if (ceiling == 0 || !job.record->view().has_first_request()) return 0;
+  const bool was_lowered = below(ceiling, job.record->view().first_request().max_in_flight());
+  if (was_lowered && job.has_other_parts() && !job.watch.news_at) return ceiling;
   uint32_t all = job.record->max_in_flight();
   for (const auto& [cell, part] : job.watch.other_parts) {
     // Until it has the change it may start more.

@@ -227,6 +227,8 @@ void Observer::absorb_image(const Host& host, int index) {
       seen.shut_down = false;
       seen.awaits_domain = copy.awaits_domain;
       if (copy.state == Guest::RUNNING) seen.death.clear();
+    } else if (!seen.is_tracked && seen.is_at_its_place(copy)) {
+      relearn_labels(vm);  // it may have left for a host that is yet to be heard
     }
   } else if (copy.is_live ? !observed(host).may_have.contains(vm.spec->vm())
                           : copy.generation >= seen.place.generation) {
