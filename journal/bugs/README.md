@@ -3,12 +3,13 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (21)
+## Open (22)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
 | [deploy-metrics-need-no-token](deploy-metrics-need-no-token.md) | the ports for metrics answer anybody |
 | [forwarding-crosses-a-filter](forwarding-crosses-a-filter.md) | a host that has had a move from another can still reach it round a filter |
+| [jobs-new-job-is-taken-for-restored](jobs-new-job-is-taken-for-restored.md) | a job that is accepted just after a restore is paused as if it came from the backup |
 | [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
 | [keys-dead-controllers-list-outlasts-a-rollback](keys-dead-controllers-list-outlasts-a-rollback.md) | a wrong list stayed in force after the old files were moved back |
 | [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
@@ -40,7 +41,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (736)
+## Fixed (738)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -316,6 +317,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-any-job-clears-a-failure](jobs-any-job-clears-a-failure.md) | any later job cleared the alert of a failed roll |
 | [jobs-arrival-is-not-counted](jobs-arrival-is-not-counted.md) | a guest that had just arrived took no room, and kept no twin away |
 | [booked-roll-keeps-a-moves-notice](jobs-booked-roll-keeps-a-moves-notice.md) | of two booked jobs, the earlier gave notice too late, and missed its window |
+| [jobs-budget-is-exceeded-after-a-restore](jobs-budget-is-exceeded-after-a-restore.md) | after a restore, two guests with a budget of one moved at once |
 | [jobs-busy-hosts-are-aborted](jobs-busy-hosts-are-aborted.md) | the moves to a busy host were aborted, and begun again, without end |
 | [jobs-canary-in-each-cell](jobs-canary-in-each-cell.md) | a roll patched a host in every cell while its first canary soaked |
 | [jobs-canary-proven-late](jobs-canary-proven-late.md) | a canary that soaked empty was proven by a guest of its last seconds |
@@ -353,6 +355,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-leader-without-the-command](jobs-leader-without-the-command.md) | a leader that lacked the patch command opened a host in mid-patch |
 | [jobs-lifted-failure](jobs-lifted-failure.md) | a failure that an operator had lifted closed its host again |
 | [jobs-lost-guest-is-back](jobs-lost-guest-is-back.md) | a job said only "1 guest lost" after that guest had come back |
+| [jobs-lowered-ceiling-is-exceeded](jobs-lowered-ceiling-is-exceeded.md) | a job of two cells started moves beyond its lowered max_in_flight |
 | [jobs-move-ignores-a-hosts-new-labels](jobs-move-ignores-a-hosts-new-labels.md) | a guest was handed over to a host that no longer matched its selector |
 | [jobs-moved-count](jobs-moved-count.md) | a job's count of moved guests went back |
 | [jobs-old-disks-roll-opens-a-host](jobs-old-disks-roll-opens-a-host.md) | a roll that old disks brought back opened a host in a later patch |
