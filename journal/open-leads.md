@@ -62,7 +62,7 @@ These were read in the code, or seen in passing. None has been followed up, and 
 - An abort after the Load may leave a qcow2's bitmaps marked as in use.
 - A guest that becomes split on a lane which was dialled with `only_asks` can still lose its place at a forwarder.
 - A leader that reaches the store, but none of its hosts, keeps its cell.
-- `./dev stock` has run [only in part](real-vm-suspicions.md#stock-hosts).
+- `./dev stock` has [not passed whole](stock-hosts.md#debian-12-after-the-drivers-changes). A move that follows a slow start may be refused for the waiting copy of its last attempt.
 
 ## Settled about figures and events
 *2027-01-09*

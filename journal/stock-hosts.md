@@ -110,3 +110,15 @@ With the enrolled guest, at a load of 200 to 600 on 32 cores, and with the emula
 | Debian 13's own build, without KVM | `./dev test quick` and both demos passed. Of 87 tests of real VMs, 83 passed, three need 0.3 and were skipped, and one lacked the package for its QXL card. That is now on the list, and the test has not run since |
 
 At `2a3bc30c`, on a quieter machine, `./dev stock 13` passed `qualify` and `install`, and **failed in `enrol`.** The rig took the guest for movable before Ferry's first look at it, and `ferry evacuate` then refused, as a reboot could have been missed. The rig now waits for that look. A second run, without `qualify`, then passed that step, with both moves in post-copy.
+
+## Debian 12, after the drivers' changes
+*2027-01-10* `./dev stock 12` **has not passed whole.** Debian 13 was not run, so neither were `qualify` and hybrid mode.
+
+| run | result |
+| --- | --- |
+| `7c57dfa2`, at a load of 160 to 330 | `start` passed. **`install` failed,** since the controller did not answer one host's doctor within 2 s. The other host passed. The load is the likely cause |
+| `f3acdf76`, at a load of 50 to 190 | `start`, `install`, `enrol` and `evacuate` passed, with three moves through cuts. **`nest` failed:** its move completed, but [the guest hung](bugs/libvirt-guest-hung-after-a-move-on-an-emulated-host.md) |
+
+In the second run, 14 attempts were aborted besides the two of the copied disk. Twelve had timed out, or found that the guest did not answer its agent.
+Two followed such a timeout, and were refused with "this host already runs a domain of that name". The earlier waiting copy had probably yet to end. The next attempts worked.
+AppArmor refused nothing of Ferry's. After the move of `nest`, the package was installed again on the controller's machine, where `ferry-check-config` passed, and refused a file of tokens that only root could read.

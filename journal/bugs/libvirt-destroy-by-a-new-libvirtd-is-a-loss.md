@@ -12,7 +12,9 @@
 
 A VM that was enrolled as it ran has no such library, and was called lost whenever libvirtd died between its signal and its event. Its driver now finds the sender in libvirt's log of that QEMU, and compares it with the last libvirtd that it saw connected.
 
-**What is left.** For such a VM, a libvirtd that dies before the driver's next look is not known. Its log was read only as a plain file, and not behind virtlogd.
+**What is left.** For such a VM, a libvirtd that dies before the driver's next look is not known.
+
+**Behind virtlogd.** The form `enrolled` was run once with a real virtlogd in the lab. The VM was `shut_down`, and `lost` both with another's signal and with the log out of reach. That has not run under AppArmor, or with the agent as its own user.
 
 **Test.** `destroy_by_a_new_libvirtd_is_a_loss` failed 3 runs of 7 before the fix, since QEMU's monitor races with its exit. Its form `enrolled` failed its one run. `stranger` checks that another's signal is still a loss.
 
