@@ -53,3 +53,16 @@ Pure post-copy and real VMs were not timed.
 | its stall for each guest, ms | 4.2 | 4.3 |
 | `linux-one-guest`, `vm-ferry`: blackout, ms | 34.7 (34.4 to 46.6) | 40.4 (32.7 to 40.4) |
 | its client's longest wait, ms | 262 | 256 |
+
+## The fixes of late hosts and failing disks
+`202b616` and `620b00b` ran in the same way, with `--from-round 9523`. The second's cores waited 12 to 63 s for their host in each run, and the first's 3 s.
+
+| median (range) | `202b616` | `620b00b` |
+| --- | --- | --- |
+| hybrid main job: time, s | 77.8 (76.8 to 80.5) | 79.7 (75.6 to 80.3) |
+| its stall for each guest, ms | 3.8 (3.8 to 3.9) | 4.3 (4.2 to 5.1) |
+| `linux-one-guest`, `vm-ferry`: blackout, ms | 32.9 (26.8 to 37.2) | 32.4 (30.4 to 41.2) |
+| its client's median wait, ms | 222 (217 to 226) | 228 (221 to 243) |
+| its client's longest wait, ms | 249 (232 to 279) | 277 (261 to 698) |
+
+The flush of UEFI variables before a stop came later, and was not timed.

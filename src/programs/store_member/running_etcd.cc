@@ -34,6 +34,12 @@ FileVersion version_of(const fs::path& file) {
   return {about.st_ino, about.st_mtim.tv_sec, about.st_mtim.tv_nsec};
 }
 
+// etcd 3.4 moves a database's index only when a key changes. So the database may have lost an alarm
+// that stood at its index, and a replay from there would carry out the writes that were refused.
+bool precedes_a_lift(const Database& database, const fs::path& disk) {
+  return database.index < read_raft_log(disk).last_lift;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<RunningEtcd>> RunningEtcd::start(const StoreSettings& settings,
@@ -68,7 +74,9 @@ RunningEtcd::~RunningEtcd() {
   saver_.request_stop();
   process_.reset();
   saver_.join();
-  if (check_database()) std::ignore = save_checkpoint(memory_.path(), disk_);
+  if (!check_database()) return;
+  Result<std::string> copy = read_file(database_in(memory_.path()));
+  if (copy) std::ignore = save(std::move(*copy), std::nullopt);
 }
 
 Result<> RunningEtcd::check_database() const {
@@ -90,9 +98,11 @@ void RunningEtcd::keep_saving(const std::stop_token& stop) {
     if (seen == saved || now() < due) continue;
     due = now() + kRestAfterCheckpoint;
     // Only a voter gives a copy, and only once it has joined a majority.
-    if (const auto status = etcd_.status(); !status || status->is_learner) continue;
+    const Result<EtcdStatus> status = etcd_.status();
+    if (!status || status->is_learner) continue;
     const Time start = now();
-    const Result<Duration> rest = save();
+    Result<std::string> copy = copy_of_one_database();
+    const Result<Duration> rest = copy ? save(std::move(*copy), *status) : fail(copy.error());
     due = now() + kRestAfterCheckpoint + rest.value_or(now() - start);
     if (rest) saved = seen;
     const std::string reason = rest || stop.stop_requested() ? "" : rest.error();
@@ -115,17 +125,20 @@ Result<std::string> RunningEtcd::copy_of_one_database() const {
   return fail("etcd is replacing its database");
 }
 
-Result<Duration> RunningEtcd::save() {
-  Result<std::string> copy = copy_of_one_database();
-  if (!copy) return fail(copy.error());
-  const Result<Database> held = read_copy_of_database(*copy);
+Result<Duration> RunningEtcd::save(std::string copy, const std::optional<EtcdStatus>& before) {
+  const Result<Database> held = read_copy_of_database(copy);
   if (!held) {
     const MutexLock lock(mutex_);
     damage_ = held.error();
     return fail(damage_);
   }
-  const Duration rest = 1ms * static_cast<int64_t>(copy->size() / kCheckpointBytesPerMillisecond);
-  const Result<> saved = save_checkpoint(std::move(*copy), held->index, memory_.path(), disk_);
+  // The log may be long, so it is read only if it may have such a lift.
+  const bool may_lag = !before || !before->alarm.empty() || held->index < before->applied_index;
+  if (may_lag && precedes_a_lift(*held, disk_)) {
+    return fail("an alarm was lifted, so the next checkpoint waits for a write");
+  }
+  const Duration rest = 1ms * static_cast<int64_t>(copy.size() / kCheckpointBytesPerMillisecond);
+  const Result<> saved = save_checkpoint(std::move(copy), held->index, memory_.path(), disk_);
   if (!saved) return fail(saved.error());
   return rest;
 }

@@ -38,8 +38,8 @@ class RunningEtcd {
  private:
   void keep_saving(const std::stop_token& stop);
   Result<std::string> copy_of_one_database() const;
-  // Returns how long to rest.
-  Result<Duration> save();
+  // Returns how long to rest. `before` is etcd's status just before the copy, if it runs.
+  Result<Duration> save(std::string copy, const std::optional<EtcdStatus>& before);
 
   const Etcd etcd_;
   const MemoryFolder memory_;
