@@ -97,7 +97,6 @@ We left it. The job starts no move, and closing is what keeps the hosts from gai
 - UEFI, real huge pages, hung storage and power cuts were not tried under random faults.
 
 **Clients**
-- `test_a_host_speaks_only_for_itself` failed once in 22 runs, at a load of 200: the list of hosts had changed, though no host's state had. A host that was quiet for 1.8 s gets a `reason`, which would explain it.
 - A restore to a backup from before a webhook was added may post it the whole history.
 - A restore brought back a lifted cordon, with its old reason and no word of the restore. Seen once.
 - A creation that got 503 inside `ferry enrol` may have been carried out, and is reported as failed. The API now sends it again for a repeat with the same key, but the command makes no repeat.
