@@ -1,6 +1,6 @@
 # libvirt-arrived-vm-stays-asleep: a VM that arrived and powered off while libvirtd was down was never ended
 
-**Fixed.** Found by an independent check of real VMs, by a model.
+**Partly fixed.** Found by an independent check of real VMs, by a model.
 
 **Cause.** A libvirtd that starts finishes a shutdown only for a domain that it has as running, and it still had the waiting copy's sleep.
 
@@ -10,3 +10,7 @@
 It now waits until libvirtd has done with QEMU.
 
 **Test.** `arrived_vm_that_powers_off_stays_asleep`. Its form `slow` meets that moment every time.
+
+**What is left.** The plain form failed once more, in a full run of the suite beside other load. After 25 s the VM was `unresponsive`, and libvirt had it as "in shutdown". So libvirt had heard of the shutdown, and the domain had not ended. No log was kept.
+About 170 further runs all passed, most of them twelve at a time on six cores. The cause is unknown: a job that waits 30 s for the arrival's would fit, as would a QEMU that is slow to end.
+That one line is now an expected failure of the plain form. The first bug's line still fails it, and `slow` has no expected failure.

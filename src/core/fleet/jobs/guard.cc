@@ -34,8 +34,6 @@ constexpr double kWindowToUse = 0.75;
 
 uint32_t less(uint32_t a, uint32_t b) { return a - std::min(a, b); }
 
-bool is_unproven(const Host& host) { return is_down(host) || host.is_soaking(); }
-
 // A part is through as soon as its last host is patched. A leader of 0.4 tells of no single kind,
 // and if it has given up on some of its guests, its canary may wait for them for ever.
 bool has_canary_to_soak(const api::Job& part, const std::string& hardware) {
@@ -340,6 +338,8 @@ bool is_suspect(const Model& model, const Host& host) {
   const Job* job = host.status->job;
   return job && !job->watch.hold.empty() && host.may_have_patch();
 }
+
+bool is_unproven(const Host& host) { return is_down(host) || host.is_soaking(); }
 
 bool has_untried_patch(const Host& host) {
   const std::optional<std::string>& level = host.intent->untried_level;

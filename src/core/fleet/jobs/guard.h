@@ -19,6 +19,7 @@ inline bool may_receive(const Model& model, const Host& host, const Job* job) {
   return host.status->takes_guests &&
          (!is_suspect(model, host) || (job && job->request().urgent()));
 }
+bool is_unproven(const Host& host);  // it is down for its patch, or soaks
 // Whether it was patched as a canary, and no host of its kind has passed since. That outlasts a
 // roll that is cancelled or loses the host.
 bool has_untried_patch(const Host& host);

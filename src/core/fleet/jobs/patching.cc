@@ -141,6 +141,15 @@ bool has_room_to_patch(const Model& model, const Job& job, const Host& next) {
                job.request().max_hosts_down_per_rack());
 }
 
+bool has_lost_place(const Model& model, const Job& job, const Host& retried, uint32_t down) {
+  const auto is_other_canary = [&](const Host* host) {
+    return host != &retried && host->attempt().is_canary && is_unproven(*host);
+  };
+  const uint32_t others = down - counts_as_down(model, job, retried);
+  return !below(others, job.watch.width) || !rack_can_spare(model, job, retried) ||
+         std::ranges::any_of(job.status->hosts, is_other_canary);
+}
+
 // A roll with no command calls a host safe in one boot only. So if an earlier leader's record knows
 // nothing of this latch, the store is old, and the host's next reboot may be for other work.
 void patch_in_this_boot(Model& model, const Host& host) {
@@ -197,7 +206,7 @@ void note_patch_time(Model& model, const Job& job, const Host& host) {
 
 // Only a patch command that this leader saw succeed counts. Firmware may take several reboots, so
 // the host stays closed until then. Without a command, a reboot is all that there is to see.
-void advance_patching(Model& model, const Job& job, const Host& host) {
+void advance_patching(Model& model, const Job& job, const Host& host, uint32_t down) {
   const HostStatus& status = *host.status;
   const wire::Report& report = *host.report;
   const Run step = host.visit().run;
@@ -218,9 +227,12 @@ void advance_patching(Model& model, const Job& job, const Host& host) {
   if (step == Run::kAsked && job.is_stopped()) model.edit(host).attempt.visit.run = Run::kNotAsked;
   const bool is_vouched_for = host.visit().vouched.has_value();
   // It was retried while it was away, and so has yet to ask for a place, as any other retry does.
-  // By hand, a reboot meanwhile was its patch.
+  // By hand, a reboot meanwhile was its patch, and without one it may still be in that.
   if (host.visit().awaits_room && !is_vouched_for && (has_command || !status.rebooted_for_patch)) {
-    return transition(model, host, Turn::kRefill);
+    if (has_command || (!job.is_stopped() && has_lost_place(model, job, host, down))) {
+      return transition(model, host, Turn::kRefill);
+    }
+    if (!job.is_stopped()) model.edit(host).attempt.visit.awaits_room = false;
   }
   if (step == Run::kNotAsked && !is_vouched_for && status.rebooted_for_patch &&
       (has_command || report.safe_to_reboot())) {
@@ -247,7 +259,7 @@ void advance_patching(Model& model, const Job& job, const Host& host) {
 }
 
 // The record says CHECKING until the host has opened, so that a new leader would finish the step.
-void advance_checking(Model& model, const Job& job, const Host& host) {
+void advance_checking(Model& model, const Job& job, const Host& host, uint32_t down) {
   const Attempt::Visit& visit = host.visit();
   if (visit.run == Run::kDone && !host.status->reopening) {
     return transition(model, host, Turn::kOpened);
@@ -256,7 +268,7 @@ void advance_checking(Model& model, const Job& job, const Host& host) {
   // An earlier leader's record may be old, and the host in another patch by now.
   const bool has_rebooted = host.report->incarnation() != visit.boot;
   if (visit.batch == 0 && !visit.vouched && (host.report->safe_to_reboot() || has_rebooted)) {
-    if (host.report->guests_size() > 0) return advance_patching(model, job, host);
+    if (host.report->guests_size() > 0) return advance_patching(model, job, host, down);
     return patch_in_this_boot(model, host);
   }
   model.settings.health_command ? ask(model, job, host, Patch::Step::kCheckHealth)
@@ -310,8 +322,8 @@ void advance_rolled(Model& model, const Job& job, const Host& host, uint32_t& do
   const bool is_outdated = host.phase() == Phase::PATCHING && host.report->guests_size() > 0;
   if (!is_outdated && awaits_operator(model, job, host)) return;
   if (is_down(host) && !lacking_command(model, job).empty()) return;
-  if (host.phase() == Phase::PATCHING) return advance_patching(model, job, host);
-  if (host.phase() == Phase::CHECKING) advance_checking(model, job, host);
+  if (host.phase() == Phase::PATCHING) return advance_patching(model, job, host, down);
+  if (host.phase() == Phase::CHECKING) advance_checking(model, job, host, down);
 }
 
 bool is_unheard_since_restore(const Model& model, const Host& host) {
