@@ -121,3 +121,32 @@ We left it. The job starts no move, and closing is what keeps the hosts from gai
 - Seed 72063's report, which counted a retracted loss's stall twice, did not repeat in four runs of two losses of one move. Those runs showed [another bug](bugs/status-orphans-stall-stands-still.md).
 - `ferry vm verify` of a guest on a silent host exits with 5.
 - By reading, a viewer's malformed dry run still gets 403, since nothing shows that it is a dry run. A list of jobs with `partial=true` has a silent cell's jobs as they were a moment ago, and names that cell. Neither was changed.
+
+## From the checks of failing disks, rolls by hand and the operator's tools
+*2027-01-10* Independent checks, by models, left these. They come from reading, unless they say otherwise.
+
+**Real VMs and moves**
+- If only the destination's storage hangs just after its QEMU has taken the write lock, the VM stays stopped on its source until that storage is back. Seen once, on FUSE.
+- A pre-copy of 32 GiB guests that are 99% zeros ran at 5 Mbit/s on a link of 150, with a round trip of 20 ms. Seen once, at a load average of 160.
+- While `stat` of a disk fails, a job gives false reasons, and fails within seconds.
+- Deleting a VM whose destination died in its handover leaves it defined on no host. Only `definitions/` has it.
+- A failed flush of UEFI variables is shown while pages are still missing. The guide's remedy, a reboot of the source, would then lose the VM. A script did that once.
+- A `virsh destroy` on the destination between the Load and the Run may pass the flush with the template's variables.
+- The finds about qcow2 were not run on QEMU 10, or on block or network disks.
+
+**Rolls and cells**
+- A pause restarts the deadline of a patch by hand. A resume may offer a host too late in its window. An election may give two idle cells the turn, and restarts a flapping rack's excuse.
+- An old leader may write into a store that has just been restored. Budgets were not tried while cells merge.
+- After a change of a job, one-sided moves may starve another cell.
+
+**Tools**
+- Webhooks hear of `NOSPACE` only once it has been cleared. Seen once.
+- A cordoned host that is unreachable after an election shows neither its cordon nor its reason, as in 0.4.0.
+- With a store of 2 GiB, at a load average of 150 to 300, a restarted member had no vote after 200 s.
+- If live events fill the quota, lowering `--events-kept` may never take effect.
+- Going back to 0.4.0 in mid-move leaves `ferry-keeper` holding that move's files until the next upgrade or reboot.
+- A real systemd, `postinst`, a real sshd, and real VMs across an upgrade were not tried.
+
+**The suite**
+- At a load average of 350, a hybrid move in `older_kernel_soak` was still copying after its 300 s. At 160 it took about 60 s, with the programs before and after [the change to late hosts](bugs/transport-late-host-keeps-a-hung-stream.md). The other 1,260 cases of that run ended as expected.
+- At `620b00be`, the simulator's seeds 15217 and, with `--restores`, 1988 had a job that never ended. They pass since `2cc242eb`, which mends two such waits, but neither was traced. 20,000 fresh seeds with `--restores` then passed.

@@ -11,3 +11,5 @@
 **Cost.** One more flush in each handover of a UEFI VM, before the stop. Such a VM can't leave while that disk hangs, even in the rare case that QEMU has nothing to flush.
 
 **Test.** `uefi_disk_fails_in_a_move leaving`. It has no form for an enrolled VM. Its first form began the hang while the firmware still wrote variables, so the VM waited for its own write, with or without the fix.
+
+**A regression, which is open.** An independent check of this fix, by a model, suspended and resumed a VM, so that QEMU had nothing to flush. It used to leave a host whose disk hangs, and now runs on there. `uefi_vm_with_nothing_to_flush_cannot_leave` is expected to fail. We kept the fix, since a frozen VM is worse.

@@ -15,3 +15,6 @@
 Considered, and not tried: to build the dropped node again under libvirt's name (`qom-set` of the drive, `blockdev-del`, `blockdev-add`), which needs libvirt's options and secrets for the whole chain; or to load the saved state into a new QEMU on the source.
 
 **Test.** `storage_blip_in_a_handover`, also `suspended` and `enrolled`. Its first form healed the storage at the first failed read, and so passed without the fix: QEMU's first two reads only probe the alignment.
+
+**A regression, which is open.** An independent check of this fix, by a model, failed one read of an idle, read-only qcow2 disk in an abort. The VM then stays stopped, where it used to run on without that disk. `dropped_idle_disk_stops_a_vm_for_good` is expected to fail.
+We kept the fix, since without it QEMU aborts, or a guest runs with a dead disk that it writes to. An untried mend: allow `cont` if QEMU holds the lock of every writable disk, and has dropped none of those.
