@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (23)
+## Open (24)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
@@ -24,18 +24,20 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-power-cut-leaves-a-tpm-on-the-source](libvirt-power-cut-leaves-a-tpm-on-the-source.md) | a source that loses power at the end of a move keeps the TPM's secrets |
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
+| [rolls-returned-canary-stops-the-next-roll](rolls-returned-canary-stops-the-next-roll.md) | a cancelled roll's canary holds a later roll whenever it is silent |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
 | [rolls-untimed-canary-passes](rolls-untimed-canary-passes.md) | slow firmware passes if its guests came unwatched and no host has room for a test |
 | [status-unrecorded-shutdown-is-called-a-loss](status-unrecorded-shutdown-is-called-a-loss.md) | a VM's shutdown is called a loss if its host dies before it has reported that |
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
-## Partly fixed (8)
+## Partly fixed (9)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [cells-shared-guest-is-listed-twice](cells-shared-guest-is-listed-twice.md) | a guest was listed twice for good after one end of its move had changed cells |
+| [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-storage-blip-kills-a-vm-that-goes-back](libvirt-storage-blip-kills-a-vm-that-goes-back.md) | a second of failed reads in a handover ended the source's QEMU, or a disk |
 | [rolls-slow-uplink-fails-a-sound-host](rolls-slow-uplink-fails-a-sound-host.md) | a slow uplink failed a sound canary |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
@@ -421,7 +423,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-abort-spoils-a-bitmap](libvirt-abort-spoils-a-bitmap.md) | an abort after the Load spoilt a qcow2 disk's backup bitmaps |
 | [libvirt-aborted-move-leaves-a-tpm](libvirt-aborted-move-leaves-a-tpm.md) | a destination kept its waiting copy's TPM if the source gave the move up |
 | [libvirt-arrival-takes-an-unknown-domains-cpu](libvirt-arrival-takes-an-unknown-domains-cpu.md) | an arriving VM was pinned to a CPU that a domain outside Ferry had to itself |
-| [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-autostart-gaps](libvirt-autostart-gaps.md) | `virsh autostart --disable` is confirmed beside Ferry's undefine or define, and is lost |
 | [libvirt-autostart-is-lost](libvirt-autostart-is-lost.md) | a domain loses its autostart in a move, even in one that is aborted |
 | [libvirt-backing-files](libvirt-backing-files.md) | a moved VM ran on another backing file |
@@ -745,6 +746,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [store-overlapping-backups](store-overlapping-backups.md) | two backups to one file ruined it, though one said that it had saved the store |
 | [recover-advises-a-replaced-stores-disk](store-recover-advises-a-replaced-stores-disk.md) | with a damaged label, `recover` advised a disk from before the last restore |
 | [store-recover-ignores-a-disk](store-recover-ignores-a-disk.md) | `recover` began an empty store beside a whole disk |
+| [store-replay-carries-out-a-refused-write](store-replay-carries-out-a-refused-write.md) | after `clear-alarm`, a power cut lost confirmed writes |
 | [store-restore-with-a-slow-clock](store-restore-with-a-slow-clock.md) | a store that is restored under a slow clock gives way to the old one |
 | [store-restored-member-wipes-a-waiting-store](store-restored-member-wipes-a-waiting-store.md) | a second restored member replaces a store of which it can reach only one disk |
 | [status-passes-members-it-did-not-compare](store-status-passes-members-it-did-not-compare.md) | `status` exited with 0 beside a member whose records differed |
