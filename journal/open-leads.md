@@ -150,3 +150,6 @@ We left it. The job starts no move, and closing is what keeps the hosts from gai
 **The suite**
 - At a load average of 350, a hybrid move in `older_kernel_soak` was still copying after its 300 s. At 160 it took about 60 s, with the programs before and after [the change to late hosts](bugs/transport-late-host-keeps-a-hung-stream.md). The other 1,260 cases of that run ended as expected.
 - At `620b00be`, the simulator's seeds 15217 and, with `--restores`, 1988 had a job that never ended. They pass since `2cc242eb`, which mends two such waits, but neither was traced. 20,000 fresh seeds with `--restores` then passed.
+
+**Examples**
+- `check-host` now retries a refused certificate until its time limit. `ferry-check-config` ignores a unit's drop-ins, so it may refuse a sound file.

@@ -537,7 +537,15 @@ Afterwards Q88 got its old words back, and that excuse became a known issue. The
 `enrolment_that_worked_exits_with_1` now holds the command and not a host. It fails on the old programs, and passed ten runs. The waits of 3 and 5 s for a verdict or an event were made patient.
 
 ## Stand-ins for `find`
-`patch-host` now looks in `/boot`. So `test_the_example_patch_command_is_safe_to_repeat` and `patch_host_succeeds_without_its_mirror` got a `find` that prints nothing, and don't depend on the machine that runs them. Their assertions are the same. This has had no independent review.
+`patch-host` now looks in `/boot`. So `test_the_example_patch_command_is_safe_to_repeat` and `patch_host_succeeds_without_its_mirror` got a `find` that prints nothing, and don't depend on the machine that runs them. Their assertions are the same.
 ## A flapping rack's excuse ends at the patch's deadline
 `FaultySwitches.OneThatFailedBeforeItsRackWasPatchedHaltsNoRollAfterwards` had a rack flap for 1,300 s under a deadline of 900 s, and demanded that the roll never halt. That was [the bug](bugs/rolls-faulty-switch-halts-a-roll-later.md) itself.
 It keeps its outages, and its deadline is now as long as they last: 800 s in one form and 1,300 s in the other. `OneIsNoExcuseForLongerThanThePatchDeadline` keeps the old 900 s, and demands the halt then.
+
+## A review of the tests changed with the fixes for late hosts and failing disks
+Independent checks, by models, read these and accepted them: the test of faulty switches, the stand-ins for `find`, [the scenes that take a core](bugs/suite-scenes-share-a-core.md), [the wait after a reload](bugs/suite-api-test-races-with-a-reload.md), and the wait for the firmware's shell in `uefi_disk_fails_in_a_move`.
+Five other tests of `patch-host` still read the machine's own `/boot`, so a kernel that was installed since the boot would change their course.
+
+These are weaker than they should be:
+- `arrived_vm_that_powers_off_stays_asleep` had to pass, and [one line of its plain form](bugs/libvirt-arrived-vm-stays-asleep.md) is now an expected failure. That has had no review.
+- `slow_uplink_fails_a_sound_host` and its form `source` pass now, and are still marked `open`.

@@ -47,7 +47,7 @@ That list's Q1 to Q103 were not in the project, and are now [details.md](../test
 | 15 | P139 in a container with no seccomp filter | [Fixed](bugs/store-no-keeper.md): the member refuses to start. |
 | 16 | P119 after a controller's reboot | Fixed, as 19 above. |
 | 17 | P84: a hold for another roll's host never becomes a halt | [Fixed](bugs/rolls-hold-for-a-pilot-never-ends.md). |
-| 18 | A flapping switch halts a roll if its rack is all patched | [Fixed](bugs/rolls-faulty-switch-halts-a-roll-later.md) if that switch failed once while the rack had an unpatched host. If not, it looks just like bad firmware, and Q88 promises the halt. Open: after such a failure, firmware that makes only that rack flap holds the roll, and never halts it. |
+| 18 | A flapping switch halts a roll if its rack is all patched | [Fixed](bugs/rolls-faulty-switch-halts-a-roll-later.md) if that switch failed once while the rack had an unpatched host. If not, it looks just like bad firmware, and Q88 promises the halt. After such a failure, firmware that makes only that rack flap holds the roll until the patch deadline, and then halts it. |
 | 19 | P70 against a canary for each kind, and an empty soak | An empty canary no longer lets a roll widen, unless no guest may ever go to that kind. The kinds are [tried one after another](bugs/rolls-each-kind-has-a-canary-at-once.md). |
 | 20 | P143: a sparse guest's later pages | [Fixed](bugs/memory-moved-guest-grows-and-kills-a-resident.md) against other guests. [Fixed](bugs/memory-other-program-takes-a-sparse-guests-room.md) against other programs, but [open](bugs/memory-other-program-takes-an-overcommitted-guests-room.md) with `overcommit`. |
 | 21 | Shared pins arrived on a dedicated CPU | [Fixed](bugs/libvirt-shared-pins.md). So is [the case of a domain outside Ferry](bugs/libvirt-arrival-takes-an-unknown-domains-cpu.md). |
