@@ -757,3 +757,36 @@ Two first runs ended in a mistake of the recorder's. These two had the programs 
 
 At the same commit an independent check, by a model, gave each of the 281 promises a verdict. It had nine loaded runs, with 55,986 requests and 573 faults, five runs with hosts that changed cells, and its own scripts.
 It found 71 held and 32 broken, and could not decide 178 from a record. The broken ones came from 14 new finds and three known bugs, which [the index](bugs/README.md) lists.
+
+## Two whole checks
+*2027-01-10* Each ran eleven at a time, on 32 cores.
+
+`whole_check.sh 61` ran at `7c57dfa2`, and 15 of its 22 runs held. Seeds 281823, 281824, 281829, 281830, 281833, 281834 and 281838 broke P75: a viewer or operator got 503, and not 403, for a change.
+Seed 281830 also broke P22 and P57, since a change of a job got 409 and was then shown. Both bugs have been fixed. Seeds 281829, 281830 and 281838 were run again, and held.
+
+`whole_check.sh 62` ran at `ef773170`, after the last change to the programs.
+
+| seed | mode and scenes | requests | handovers | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 286443 | `hybrid defaults,real_vms,long_hang` | 7,179 | 124 | 66 | held |
+| 286444 | `postcopy real_vms,late_request` | 6,686 | 101 | 76 | held |
+| 286445 | `hybrid defaults,grey,policies,detour` | 5,912 | 57 | 73 | held |
+| 286446 | `postcopy defaults,grey,policies,crowd` | 5,461 | 88 | 60 | held |
+| 286447 | `hybrid defaults,mixed,real_vms` | 6,501 | 76 | 77 | held |
+| 286448 | `postcopy defaults,mixed,lost_store` | 6,276 | 94 | 77 | held |
+| 286449 | `hybrid defaults,grey,mixed` | 6,357 | 51 | 78 | held |
+| 286450 | `hybrid defaults,policies,dead_pair,dead_source --without declare_dead` | 5,695 | 76 | 57 | held |
+| 286451 | `postcopy defaults,old_store,wrong_cell,lost_store` | 4,482 | 60 | 51 | held |
+| 286452 | `hybrid defaults,enrolled,lost_store` | 6,201 | 117 | 60 | held |
+| 286453 | `postcopy enrolled` | 5,631 | 102 | 72 | held |
+| 286454 | `hybrid defaults,lost_store,late_request,dead_source` | 6,145 | 92 | 72 | held |
+| 286455 | `postcopy lone_image,dead_source --without declare_dead` | 5,136 | 104 | 62 | held |
+| 286456 | `hybrid many_jobs,long_hang` | 6,579 | 71 | 60 | held |
+| 286457 | `postcopy defaults,lost_store,detour --without declare_dead` | 5,308 | 73 | 59 | held |
+| 286458 | `hybrid defaults,policies --without bad_firmware,failed_patch,declare_dead` | 5,823 | 105 | 78 | held |
+| 286459 | `hybrid defaults,grey,real_vms,lost_store` | 6,354 | 65 | 67 | held |
+| 286541 | `hybrid defaults,lost_store,kept_cordon,late_request` | 4,180 | 49 | 36 | held |
+| 286542 | `postcopy dead_agent,dead_source --without declare_dead` | 5,275 | 120 | 62 | held |
+| 286543 | `postcopy lost_store,kept_cordon,dead_agent` | 4,873 | 83 | 61 | held |
+| 286544 | `hybrid defaults,dead_agent,dead_source --without declare_dead` | 5,567 | 111 | 69 | held |
+| 286545 | `hybrid defaults,kept_cordon,dead_agent` | 5,008 | 61 | 62 | held |
