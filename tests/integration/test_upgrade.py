@@ -101,7 +101,8 @@ def check_mixed_roll(old):
 
     fleet.api.insist("POST", f"/v1/hosts/{failed}/retry", {})
     fleet.api.insist("POST", fleet.job_path + "/resume", {})
-    until(lambda: f"{failed} {fleet.job_id}" in runs.read_text(), "the second attempt")
+    later_runs = lambda: runs.read_text().splitlines()[1:]
+    until(lambda: f"{failed} {fleet.job_id}" in later_runs(), "the second attempt")
     lead_with(old)
     assert fleet.host(failed)["state"] == "patching"
     end.touch()
