@@ -44,7 +44,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (738)
+## Fixed (739)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -761,6 +761,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-linux-hangs-in-getrandom](suite-linux-hangs-in-getrandom.md) | the lab's Linux guest once hung in `getrandom` as it booted |
 | [suite-linux-never-boots](suite-linux-never-boots.md) | the lab's Linux guest now and then hung as it booted |
 | [suite-members-databases-differ](suite-members-databases-differ.md) | a reproducer waited for a checkpoint that could never be so large |
+| [suite-mixed-roll-waits-for-the-wrong-attempt](suite-mixed-roll-waits-for-the-wrong-attempt.md) | a test changed leaders before the patch that it waited for |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
 | [suite-record-on-a-disk-adds-waits](suite-record-on-a-disk-adds-waits.md) | a unit test's guest counted waits for its own record |
 | [suite-scenes-share-a-core](suite-scenes-share-a-core.md) | two scenes loaded the same core, and one failed |
