@@ -1,6 +1,6 @@
 # rolls-faulty-switch-halts-a-roll-later: a roll halted for a switch that it had seen fail without the patch
 
-**Fixed.** Found by a model, by reading, and then shown on real processes.
+**Partly fixed.** Found by a model, by reading, and then shown on real processes.
 
 **How it showed.** A rack had one outage, and was then patched whole. When its switch went on flapping, the roll failed its hosts.
 
@@ -14,6 +14,6 @@ That excuse ends while a second rack that is all patched has outages too. A firs
 **A bug of that fix.** At first the excuse had no end, so firmware that made only such a rack flap never halted the roll. A review of the tests, by a model, found that.
 The excuse now ends once the rack has flapped for the patch's deadline, which is when one long outage halts a roll too.
 
-**Cost.** Such firmware halts the roll at that deadline, and not after Q88's five minutes. A faulty switch that flaps for so long halts it as well.
+**Cost.** Such firmware halts the roll at that deadline, and not after Q88's five minutes, which is a known issue. By reading, an election restarts that wait. A faulty switch that flaps for so long halts it as well.
 
 **Test.** `faulty_switch_halts_a_roll_later`, whose form `overdue` failed before the excuse had an end, `one_outage_excuses_flapping_firmware`, and `FaultySwitches.*`.

@@ -58,3 +58,12 @@ No move crawled in ten runs of the suite's small thin storms, or in twenty of `s
 
 The scene that crawled takes cores from everything on the machine, so it needs one to itself. In its place we ran `storm-thinnest` on one shared core. That showed nothing of crawls, with or without the fix, since the lab itself stood still for minutes. So there is no expected failure.
 If it still crawls, the best lead is the window of 600 ms.
+
+## Beside other traffic in a deep queue
+**Open.** A full run of the suite at `7fa6011f` failed on the hybrid case of `deep-queue-after-a-cut.json`.
+
+**How it showed.** The first move was given up as too slow, and the second went to the host that receives the eight cross flows. The link was mended at 40.3 s. That pre-copy had only 257 pages at 44.7 s, and ran at 18 to 33 Mbit/s from about 49 s. So its first 10 s came to 10.19 Mbit/s, where 11.11 were due. The guest was not harmed.
+
+**Cause.** This is inferred from those times, since the records have no ration or pace. A ration lasts 4 s from its last loss, which fits the late start. The cross flows fill the queue of 800 ms meanwhile, and the move then stays slow behind it.
+
+**What was tried.** It did not repeat in eight runs of these programs, or four of `7c57dfa2`'s, whose jobs took 41 to 53 s, against 79. No fix has been tried. The case has no excuse, so it may fail the suite again.
