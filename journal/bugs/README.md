@@ -31,7 +31,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
-## Partly fixed (9)
+## Partly fixed (10)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
@@ -39,12 +39,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-shared-guest-is-listed-twice](cells-shared-guest-is-listed-twice.md) | a guest was listed twice for good after one end of its move had changed cells |
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-storage-blip-kills-a-vm-that-goes-back](libvirt-storage-blip-kills-a-vm-that-goes-back.md) | a second of failed reads in a handover ended the source's QEMU, or a disk |
+| [rolls-faulty-switch-halts-a-roll-later](rolls-faulty-switch-halts-a-roll-later.md) | a roll halted for a switch that it had seen fail without the patch |
 | [rolls-slow-uplink-fails-a-sound-host](rolls-slow-uplink-fails-a-sound-host.md) | a slow uplink failed a sound canary |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (739)
+## Fixed (738)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -606,7 +607,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-election-forgets-a-hosts-speed](rolls-election-forgets-a-hosts-speed.md) | a slow canary passed after an election |
 | [rolls-election-shortens-the-longest-patch](rolls-election-shortens-the-longest-patch.md) | a roll began a patch that could not end in its window |
 | [rolls-failed-roll-clears-its-canary](rolls-failed-roll-clears-its-canary.md) | the end of a failed roll made its untried canary an ordinary host |
-| [rolls-faulty-switch-halts-a-roll-later](rolls-faulty-switch-halts-a-roll-later.md) | a roll halted for a switch that it had seen fail without the patch |
 | [rolls-finished-cell-is-not-watched](rolls-finished-cell-is-not-watched.md) | a cell that had ended its part saw no harm while the job ran on |
 | [rolls-firmware-that-silences-a-rack-reaches-two](rolls-firmware-that-silences-a-rack-reaches-two.md) | firmware that cut off its rack was given to a second rack |
 | [rolls-first-patch-outlasts-the-window](rolls-first-patch-outlasts-the-window.md) | a roll began its first patch just before its window closed |
