@@ -8,6 +8,6 @@
 
 **Fix.** The regular look at a domain makes the offer's own check (`DiskWatch`). A running VM reports all of its needs from its live XML, as it did its bridges.
 
-**Test.** src/programs/qemu/disk_watch_test.cc, `Cpus` in src/wire/machine_test.cc, and the test of a disk that is gone in tests/integration/test_vm_fidelity.py.
+**Test.** src/programs/qemu/disks/disk_watch_test.cc, `Cpus` in src/wire/machine_test.cc, and the test of a disk that is gone in tests/integration/test_vm_fidelity.py.
 
 **Checked.** An independent attempt plugged, unplugged and deleted six disks, took a snapshot and committed it. The VM was never seen to be unmovable after any step, and then moved.

@@ -8,4 +8,4 @@
 
 **Fix.** libvirt 9.0 has no way to leave a feature out of that check. So the waiting copy starts with `check='none'`, and `ferry-qemu` compares the CPU that it got with the offer's, but for those two flags.
 
-**Test.** src/programs/qemu/cpu_check_test.cc, and `test_a_vm_with_several_cores_is_taken_though_only_one_qemu_lists_their_flags` in tests/integration/test_vm_fidelity.py.
+**Test.** src/programs/qemu/checks/cpu_check_test.cc, and `test_a_vm_with_several_cores_is_taken_though_only_one_qemu_lists_their_flags` in tests/integration/test_vm_fidelity.py.

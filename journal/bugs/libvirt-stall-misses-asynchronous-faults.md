@@ -8,6 +8,6 @@
 
 **Fix.** Each sample also reads how many faults wait at the userfaultfd. Each that is not one of those threads' counts as one blocked vCPU, as in `blocked_vcpus`. That takes in the threads of disks and of vhost too.
 
-**Test.** src/programs/qemu/run_record_test.cc, in which an ordinary thread stands for the kernel's. It has not been tried under KVM.
+**Test.** src/programs/qemu/state/run_record_test.cc, in which an ordinary thread stands for the kernel's. It has not been tried under KVM.
 
 **Checked.** An independent reading found no fault. It was not run under KVM.

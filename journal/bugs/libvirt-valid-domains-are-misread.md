@@ -8,6 +8,6 @@
 
 **Fix.** It now applies them. Malformed XML is refused with its line and the cause.
 
-**Test.** `ADomainIsReadAsLibvirtReadsIt` in src/programs/qemu/policy_test.cc, and src/wire/machine_test.cc.
+**Test.** `ADomainIsReadAsLibvirtReadsIt` in src/programs/qemu/checks/policy_test.cc, and src/wire/machine_test.cc.
 
 **Checked.** An independent reading compared the folders and devices that the planner allows with those that a destination allows, and found none that only the planner refuses.

@@ -1,7 +1,7 @@
 """A cut holds a VM in its handover. `virsh define` on its source succeeds, and the new definition is thrown away without a word.
 
 With `control` it is given just before the move. A refusal passes too.
-Cause: Domain::settle_definition() (src/programs/qemu/domain.cc) keeps the first definition that it took away, and drops any later one.
+Cause: Domain::settle_definition() (src/programs/qemu/domain/domain.cc) keeps the first definition that it took away, and drops any later one.
 """
 
 from libvirt_rig import *

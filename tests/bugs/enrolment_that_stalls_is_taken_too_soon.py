@@ -3,7 +3,7 @@
 libvirt ends the unused copy, and the VM is resumed where it was. Ferry must not have shown it as running on the destination, nor then as shut down or lost.
     control  the client goes on after its stall, and the VM comes under Ferry
 
-Breaks P96. Cause: is_at_rest() in src/programs/qemu/domain.cc went by virDomainGetControlInfo(), which says OK in the middle of a migration.
+Breaks P96. Cause: is_at_rest() in src/programs/qemu/domain/domain.cc went by virDomainGetControlInfo(), which says OK in the middle of a migration.
 """
 
 import signal

@@ -2,7 +2,7 @@
 
 Breaks P98 and hypervisor.md ("would stop for long"), and brings V2 back: QEMU flushes that cache while the VM is stopped.
 With `control` the very same mode is spelt out, as --cache=writeback, and the move is refused.
-Cause: find_obstacles() in src/programs/qemu/domain.cc judges under_ferry(live), which writes cache='none' on such a disk.
+Cause: find_obstacles() in src/programs/qemu/domain/domain.cc judges under_ferry(live), which writes cache='none' on such a disk.
 """
 
 from libvirt_rig import *

@@ -5,7 +5,7 @@ Breaks P82 and agent.md: "While the data folder's disk hangs, moves begin, resum
 Scene: the source's data folder is covered by a FUSE mount that never answers, as in tests/integration/test_slow_host.py, and a real VM is moved.
 With `destination` it is the destination's, which must say so, and refuse the VM before it stops. With `control` no disk hangs.
 
-Cause: ferry-qemu writes and syncs the copy in `definitions/` with no time limit (programs/qemu/domain.cc), before the handover.
+Cause: ferry-qemu writes and syncs the copy in `definitions/` with no time limit (programs/qemu/domain/domain.cc), before the handover.
 """
 
 import os

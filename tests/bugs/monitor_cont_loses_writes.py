@@ -1,7 +1,7 @@
 """An operator runs `virsh qemu-monitor-command --hmp cont` on the paused copy that a move has prepared. The moved VM has lost a write to its disk.
 
 The scene is that of resume_on_the_destination_loses_writes. With `control` nobody touches that copy.
-Breaks P97. Cause: spoil_cont() (src/programs/qemu/preload.cc) knows only QMP's `cont`, and not `human-monitor-command`.
+Breaks P97. Cause: spoil_cont() (src/programs/qemu/preload/preload.cc) knows only QMP's `cont`, and not `human-monitor-command`.
 """
 
 from libvirt_rig import *

@@ -1,7 +1,7 @@
 """A VM's serial port is logged to a file on the shared storage. A move erases all that it has logged, even a move that is aborted.
 
 With `control` the XML says append='on', which is not libvirt's default.
-Cause: Domain::start() (src/programs/qemu/domain.cc) starts the destination's copy as a new domain, and libvirt then truncates the file.
+Cause: Domain::start() (src/programs/qemu/domain/domain.cc) starts the destination's copy as a new domain, and libvirt then truncates the file.
 """
 
 from libvirt_rig import *

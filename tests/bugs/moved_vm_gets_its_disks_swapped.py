@@ -12,7 +12,7 @@ disks carry the same mark, and mark_disks (launch.cc:115) accepts any of them in
     (default)  they trade names before the move, so the source finds them swapped too
     late       they trade names once the source has offered the VM, so only the destination does
     control    the first disk is replaced by a copy
-Once the names are right again, the VM must move. src/programs/qemu/disks_test.cc has the same for block devices.
+Once the names are right again, the VM must move. src/programs/qemu/disks/disks_test.cc has the same for block devices.
 """
 
 from fleet import *

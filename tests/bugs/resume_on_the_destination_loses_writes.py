@@ -3,7 +3,7 @@
 The disk is qcow2 on storage whose locks the hosts don't share: here NBD, and likewise RBD, iSCSI or a volume of a SAN.
 QEMU's `cont` takes the disks over even while it waits for a migration, and reads qcow2's tables then. The Load does not read them again.
 With `control` nobody resumes that copy. A move that is aborted passes. Breaks P97, and "nothing confirmed as saved is lost".
-Cause: Vm::load_state() (src/programs/qemu/vm.cc) takes back only the start of the vCPUs, and sees an early takeover only by file locks.
+Cause: Vm::load_state() (src/programs/qemu/started/vm.cc) takes back only the start of the vCPUs, and sees an early takeover only by file locks.
 """
 
 from libvirt_rig import *

@@ -2,7 +2,7 @@
 The VM then writes to that file, but its definition names the old disk. So at its next start it has lost every write since the move.
 
 The disk is a network disk. With a file the move is aborted. With `control` the snapshot is taken after the move, and the definition follows it.
-Breaks P97. Cause: Vm::load_state() (src/programs/qemu/vm.cc) does not compare the copy's drives with those that it started with, as hand_over() does on a source.
+Breaks P97. Cause: Vm::load_state() (src/programs/qemu/started/vm.cc) does not compare the copy's drives with those that it started with, as hand_over() does on a source.
 """
 
 from libvirt_rig import *

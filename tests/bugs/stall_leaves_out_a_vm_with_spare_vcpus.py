@@ -1,7 +1,7 @@
 """A real VM has room for a second vCPU, <vcpu current='1'>2</vcpu>. A cut blocks it for 8 s, and Ferry reports almost no stall.
 
 Breaks P42: the stall includes the waits for pages, and `stall_at_most_s` is an upper bound. With `control` the VM has no spare vCPU.
-Cause: RunRecord::start_sampling() (src/programs/qemu/run_record.cc) samples nothing unless QEMU has exactly the <vcpu> maximum.
+Cause: RunRecord::start_sampling() (src/programs/qemu/state/run_record.cc) samples nothing unless QEMU has exactly the <vcpu> maximum.
 """
 
 from libvirt_rig import *

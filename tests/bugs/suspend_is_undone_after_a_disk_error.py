@@ -1,7 +1,7 @@
 """A VM stops for a full disk. The operator makes room and resumes it through libvirt. Ferry then undoes the next `virsh suspend`, however much later.
 
 Breaks P97 and hypervisor.md ("`suspend` lasts"). With `control` the operator leaves the resuming to the agent.
-Cause: Vm::disk_error_ is cleared only by Ferry's own resume (src/programs/qemu/vm.cc), so the next STOP is taken for a disk error.
+Cause: Vm::disk_error_ is cleared only by Ferry's own resume (src/programs/qemu/started/vm.cc), so the next STOP is taken for a disk error.
 """
 
 import signal

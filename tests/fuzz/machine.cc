@@ -4,8 +4,8 @@
 
 #include "core/migration/record.h"
 #include "input.h"
-#include "programs/qemu/domain_xml.h"
-#include "programs/qemu/policy.h"
+#include "programs/qemu/checks/policy.h"
+#include "programs/qemu/links/domain_xml.h"
 
 namespace ferry::fuzz {
 namespace {

@@ -2,7 +2,7 @@
 #include "base/files.h"
 #include "io/memory/numa.h"
 #include "programs/agent/guest.h"
-#include "programs/qemu/placement.h"
+#include "programs/qemu/checks/placement.h"
 #include "wire/census.h"
 
 namespace ferry::agent {

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/mutex.h"
-#include "programs/qemu/domain.h"
-#include "programs/qemu/driver.h"
+#include "programs/qemu/domain/domain.h"
+#include "programs/qemu/links/driver.h"
 
 namespace ferry::qemu {
 

@@ -1,9 +1,9 @@
 #include "programs/qemu/enrolled/admission.h"
 
+#include "programs/qemu/checks/local_paths.h"
+#include "programs/qemu/domain/own_ram.h"
 #include "programs/qemu/enrolled/disk_owners.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
-#include "programs/qemu/local_paths.h"
-#include "programs/qemu/own_ram.h"
 
 namespace ferry::qemu::enrolled {
 namespace {

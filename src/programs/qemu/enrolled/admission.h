@@ -1,8 +1,8 @@
 #pragma once
 
-#include "programs/qemu/domain.h"
+#include "programs/qemu/domain/domain.h"
 #include "programs/qemu/enrolled/notes.h"
-#include "programs/qemu/qmp.h"
+#include "programs/qemu/links/qmp.h"
 
 namespace ferry::qemu::enrolled {
 

@@ -8,7 +8,7 @@
 #include <sstream>
 
 #include "base/units.h"
-#include "programs/qemu/domain_xml.h"
+#include "programs/qemu/links/domain_xml.h"
 #include "wire/regions.h"
 
 namespace ferry::qemu::enrolled {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "io/memory/foreign_ram.h"
-#include "programs/qemu/qmp.h"
-#include "programs/qemu/source_facts.h"
+#include "programs/qemu/checks/source_facts.h"
+#include "programs/qemu/links/qmp.h"
 
 namespace ferry::qemu::enrolled {
 

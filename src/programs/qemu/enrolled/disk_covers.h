@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "programs/qemu/qmp.h"
+#include "programs/qemu/links/qmp.h"
 
 // QEMU ends if a command changes a disk that it has given up. The handover's lock keeps libvirt's
 // commands back, but is lost if libvirtd restarts. So each disk also gets a cover: an empty image

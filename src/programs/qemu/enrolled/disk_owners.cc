@@ -13,7 +13,7 @@
 #include <array>
 #include <span>
 
-#include "programs/qemu/domain_xml.h"
+#include "programs/qemu/links/domain_xml.h"
 
 namespace ferry::qemu::enrolled {
 namespace {

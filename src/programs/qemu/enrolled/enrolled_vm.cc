@@ -8,14 +8,14 @@
 #include "io/memory/control_block.h"
 #include "io/memory/run_mark.h"
 #include "programs/guest/server.h"
-#include "programs/qemu/drives.h"
-#include "programs/qemu/ending.h"
+#include "programs/qemu/disks/drives.h"
 #include "programs/qemu/enrolled/admission.h"
 #include "programs/qemu/enrolled/disk_covers.h"
 #include "programs/qemu/enrolled/monitor.h"
 #include "programs/qemu/enrolled/ram_keeper.h"
-#include "programs/qemu/pending_reboot.h"
-#include "programs/qemu/trailer.h"
+#include "programs/qemu/links/pending_reboot.h"
+#include "programs/qemu/state/ending.h"
+#include "programs/qemu/state/trailer.h"
 #include "wire/census.h"
 
 namespace ferry::qemu::enrolled {

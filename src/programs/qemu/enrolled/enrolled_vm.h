@@ -1,15 +1,15 @@
 #pragma once
 
-#include "programs/qemu/bitmap_copies.h"
-#include "programs/qemu/clock_keeper.h"
-#include "programs/qemu/domain.h"
-#include "programs/qemu/driver.h"
+#include "programs/qemu/disks/bitmap_copies.h"
+#include "programs/qemu/domain/domain.h"
 #include "programs/qemu/enrolled/blocks.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
 #include "programs/qemu/enrolled/life.h"
 #include "programs/qemu/enrolled/qemu_log.h"
 #include "programs/qemu/enrolled/silence.h"
-#include "programs/qemu/run_record.h"
+#include "programs/qemu/links/driver.h"
+#include "programs/qemu/state/clock_keeper.h"
+#include "programs/qemu/state/run_record.h"
 
 namespace ferry::qemu::enrolled {
 

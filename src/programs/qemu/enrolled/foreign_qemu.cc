@@ -13,10 +13,10 @@
 #include "base/files.h"
 #include "base/units.h"
 #include "io/memory/shared_file.h"
-#include "programs/qemu/backends.h"
+#include "programs/qemu/checks/backends.h"
 #include "programs/qemu/enrolled/blocks.h"
 #include "programs/qemu/enrolled/descriptors.h"
-#include "programs/qemu/process.h"
+#include "programs/qemu/started/process.h"
 
 namespace ferry::qemu::enrolled {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "io/memory/foreign_ram.h"
-#include "programs/qemu/libvirt.h"
-#include "programs/qemu/qmp.h"
+#include "programs/qemu/links/libvirt.h"
+#include "programs/qemu/links/qmp.h"
 
 namespace ferry::qemu::enrolled {
 

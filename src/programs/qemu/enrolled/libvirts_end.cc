@@ -10,7 +10,7 @@
 
 #include "programs/qemu/enrolled/descriptors.h"
 #include "programs/qemu/enrolled/monitor.h"
-#include "programs/qemu/rendezvous.h"
+#include "programs/qemu/links/rendezvous.h"
 
 namespace ferry::qemu::enrolled {
 namespace {

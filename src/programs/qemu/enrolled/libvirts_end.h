@@ -3,7 +3,7 @@
 #include <list>
 
 #include "io/memory/foreign_ram.h"
-#include "programs/qemu/keeper.h"
+#include "programs/qemu/links/keeper.h"
 
 namespace ferry::qemu::enrolled {
 

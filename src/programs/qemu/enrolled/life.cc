@@ -4,11 +4,11 @@
 
 #include "base/clock.h"
 #include "base/files.h"
-#include "programs/qemu/driver.h"
-#include "programs/qemu/ending.h"
 #include "programs/qemu/enrolled/monitor.h"
-#include "programs/qemu/pending_reboot.h"
-#include "programs/qemu/savable.h"
+#include "programs/qemu/links/driver.h"
+#include "programs/qemu/links/pending_reboot.h"
+#include "programs/qemu/state/ending.h"
+#include "programs/qemu/state/savable.h"
 
 namespace ferry::qemu::enrolled {
 namespace {

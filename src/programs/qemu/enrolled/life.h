@@ -3,8 +3,8 @@
 #include <filesystem>
 
 #include "programs/qemu/enrolled/notes.h"
-#include "programs/qemu/libvirt.h"
-#include "programs/qemu/qmp.h"
+#include "programs/qemu/links/libvirt.h"
+#include "programs/qemu/links/qmp.h"
 #include "wire/guest.pb.h"
 
 namespace ferry::qemu::enrolled {

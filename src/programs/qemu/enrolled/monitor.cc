@@ -8,8 +8,8 @@
 
 #include "programs/guest/server.h"
 #include "programs/qemu/enrolled/libvirts_end.h"
-#include "programs/qemu/libvirt.h"
-#include "programs/qemu/pending_reboot.h"
+#include "programs/qemu/links/libvirt.h"
+#include "programs/qemu/links/pending_reboot.h"
 
 namespace ferry::qemu::enrolled {
 namespace {

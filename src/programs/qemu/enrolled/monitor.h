@@ -1,7 +1,7 @@
 #pragma once
 
-#include "programs/qemu/host_settings.h"
-#include "programs/qemu/qmp.h"
+#include "programs/qemu/links/host_settings.h"
+#include "programs/qemu/links/qmp.h"
 
 namespace ferry::qemu::enrolled {
 

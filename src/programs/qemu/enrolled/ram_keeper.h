@@ -1,6 +1,6 @@
 #pragma once
 
-#include "programs/qemu/keeper.h"
+#include "programs/qemu/links/keeper.h"
 
 // An enrolled VM's RAM ends with its QEMU, and a destination needs it until the last page has left.
 // A thread that is traced stops as it exits, even if it was killed, and its process keeps its

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "programs/qemu/driver.h"
+#include "programs/qemu/links/driver.h"
 
 namespace ferry::qemu::enrolled {
 namespace {

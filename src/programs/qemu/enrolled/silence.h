@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "programs/qemu/libvirt.h"
+#include "programs/qemu/links/libvirt.h"
 #include "wire/guest.pb.h"
 
 namespace ferry::qemu::enrolled {

@@ -1,0 +1,23 @@
+#pragma once
+
+// Which domains a host takes. A domain's XML can name any file or program, and may come from
+// another host, so whatever is not known to be harmless is refused.
+
+#include <string>
+#include <vector>
+
+#include "programs/qemu/links/host_settings.h"
+#include "wire/machine.pb.h"
+
+namespace ferry::qemu {
+
+// Every reason why the domain can't move safely, or why this host does not allow it.
+std::vector<std::string> find_obstacles(const std::string& xml, const HostSettings& host);
+
+// May the domain of this name use that file? No symbolic link may lead out of the host's folders.
+bool allows_file(const HostSettings& host, const std::string& domain, const std::string& file);
+
+// Adds the folders and devices that a host must allow, for the domain to pass its policy.
+void add_policy_needs(const std::string& xml, wire::Machine& machine);
+
+}  // namespace ferry::qemu

@@ -1,0 +1,197 @@
+// A Vm that leaves: whether it can, its offer and its Stop.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include "base/clock.h"
+#include "programs/qemu/disks/drives.h"
+#include "programs/qemu/links/pending_reboot.h"
+#include "programs/qemu/started/state_collector.h"
+#include "programs/qemu/started/vm.h"
+#include "programs/qemu/state/savable.h"
+#include "programs/qemu/state/trailer.h"
+#include "wire/nesting.h"
+
+namespace ferry::qemu {
+
+std::string Vm::find_blocker() {
+  const std::string state = text_at(qmp_.call("query-status").value_or(nullptr), "/status");
+  if (state == "running") may_lack_disks_ = false;
+  // A dump replaces the state that tells of a crash.
+  const bool is_dumped = state == "finish-migrate" || state == "postmigrate";
+  const bool crashed = has_panicked_ || state == "guest-panicked" || state == "watchdog" ||
+                       state == "internal-error" || (is_dumped && status().crashed());
+  change_status([&](Status& status) { status.set_crashed(crashed); });
+  const Result<> savable = check_savable(qmp_, state, identity_.shape.pages);
+  if (!savable && qmp_.order("query-status")) return savable.error();  // else conclude() says why
+  if (!are_all_backends_in_image(qmp_)) return kHasOtherDimms;
+  if (would_lose_lease_version_) return kUnderSanlock;
+  if (crashed) return "it has crashed: see `virsh domstate --reason`";
+  // QEMU ends if it is asked to give up a disk that it does not have, and takes them only to run.
+  if (may_lack_disks_) {
+    return "it has not run since libvirt dumped, restored or migrated it: use `virsh resume`";
+  }
+  if (const Result<> free = check_button(powers_off_by_); !free) return free.error();
+  // QEMU can't save it again without running it, and the state that we have is for the old domain.
+  if (status().suspended() && saved_state_ &&
+      (drives::sizes(qmp_) != saved_disk_sizes_ || domain_.latest_digest() != saved_digest_)) {
+    return "its XML or a disk's size changed after its last move was aborted: use `virsh resume`";
+  }
+  if (status().suspended() && saved_state_ && !qemu_.ask(Request::kFindOnlyQueries)) {
+    return "libvirt may have changed a device after its last move was aborted: use `virsh resume`";
+  }
+  // Each host may have its own file, which QEMU fills from the state only when the VM next runs.
+  if (status().suspended() && has_writable_flash()) {
+    return "it is suspended, so its UEFI variables would not follow it: use `virsh resume`";
+  }
+  return "";
+}
+
+Result<> Vm::check_blockers() {
+  const std::string obstacle = find_blocker();
+  change_status([&](Status& status) { status.set_unmovable(obstacle); });
+  return obstacle.empty() ? Result<>() : fail(obstacle);
+}
+
+Result<std::string> Vm::describe() {
+  if (const Result<bool> due = admit(Command::kDescribe); !due) return fail(due.error());
+  const bool is_held = is_frozen(state_);
+  clock_.read_soon();
+  if (const Result<> up = drives::check_storage_answers(opened_); !up) return fail(up.error());
+  if (const Result<> noted = is_held ? Result<>() : note_opened_files(); !noted) {
+    return fail(noted.error());
+  }
+  Result<Description> description = domain_.offer(qemu_.pid(), opened_);
+  if (!description) return fail(description.error());
+  if (const Result<> free = is_held ? Result<>() : check_blockers(); !free)
+    return fail(free.error());
+  if (!is_held) disk_sizes_ = drives::sizes(qmp_);
+  if (const Result<> noted = is_held ? Result<>() : note_offered_nodes(); !noted) {
+    return fail(noted.error());
+  }
+  if (!is_held) facts_ = SourceFacts::gather(qmp_);
+  description->facts = facts_.text();
+  return description->text();
+}
+
+Result<> Vm::sample() {
+  const Result<bool> due = admit(Command::kSample);
+  return due ? ram_->start_sampling() : fail(due.error());
+}
+
+Result<> Vm::track(const wire::GuestCommand::Track& command) {
+  const Result<bool> due = admit(command.on() ? Command::kTrack : Command::kUntrack);
+  if (!due) return fail(due.error());
+  Result<> done;
+  if (command.on()) {
+    // QEMU drains every disk before a transaction, even an empty one.
+    const auto drain = [&] {
+      return qmp_.order("transaction", {{"actions", boost::json::array()}});
+    };
+    done = status().may_run_vms() ? fail(wire::kMayRunVms) : domain_.check_tracking();
+    if (done) done = ram_->track_writes(command, drain);
+  } else {
+    ram_->stop_tracking();
+  }
+  change_status([&](Status& status) { status.set_tracking(ram_->is_tracking()); });
+  return done;
+}
+
+Result<Fd> Vm::stop(const wire::GuestCommand::Stop& command) {
+  agent_heeds_end_mark_ = command.heeds_end_mark();
+  std::ignore = qmp_.read_events();
+  const Result<bool> due = admit(Command::kStop);
+  if (!due) return fail(due.error());
+  const bool was_running = state_ == State::kRunning;
+  if (const Result<> stopped = *due ? hand_over() : Result<>(); !stopped) {
+    if (was_running) std::ignore = run();
+    if (!saved_state_ && !is_handed_over(state_)) libvirt_.unlock();
+    return fail(stopped.error());
+  }
+  return state_ == State::kHeld ? Fd(::fcntl(saved_state_.get(), F_DUPFD_CLOEXEC, 0)) : Fd();
+}
+
+Result<> Vm::hand_over() {
+  if (was_reverted_in_move()) return fail(kChangedSinceOffer);
+  const Result<Description> description = domain_.give_up();
+  if (!description) return fail(description.error());
+  if (const Result<> same = domain_.disks().check_paths(); !same) return same;
+  // From here on libvirt's commands wait, since one could undo these checks, or find the disks
+  // given up.
+  const auto is_suspended = [this] { return status().suspended(); };
+  if (const Result<> locked = libvirt_.lock(is_suspended); !locked) return locked;
+  if (const Result<> same = check_offered_nodes(); !same) return same;
+  if (drives::sizes(qmp_) != disk_sizes_) return fail(kResizedSinceOffer);
+  if (const Result<> free = check_blockers(); !free) return free;
+  if (const Result<> copied = bitmaps_.make(qmp_); !copied) return copied;
+
+  apply(Event::kSaveBegan);
+  Result<> held = save_and_hold(*description);
+  if (!held) apply(Event::kSaveFailed);
+  return held;
+}
+
+Result<> Vm::save_and_hold(const Description& description) {
+  const uint64_t resets = resets_;
+  // QEMU can't save a VM twice without running it, so a suspended VM keeps its first state.
+  Result<> saved = saved_state_ ? give_disks_up() : save(description);
+  if (!saved) return saved;
+  if (const Result<> released = status().suspended() ? Result<>() : libvirt_.release_leases();
+      !released) {
+    return released;
+  }
+  if (const Result<> deaf = qemu_.set_hearing(Request::kDeafen); !deaf) return deaf;
+  if (const Result<> held = hold(); !held) return held;
+  if (is_shutting_down()) return fail("the VM has shut down");
+  if (!saved_state_ || resets_ != resets) return fail("the VM was reset or resumed as it stopped");
+  ram_->collect_writes();  // saving has drained the disks
+  return {};
+}
+
+// QEMU's migration stops the vCPUs itself, as late as it can. It then drains the disks, and gives
+// up their locks.
+Result<> Vm::save(const Description& description) {
+  Fd state(::memfd_create("ferry-state", MFD_CLOEXEC));
+  if (!state) return fail_with_errno("can't make a file for the VM's state");
+  StateCollector collector;
+  const Result<Fd> socket = is_qemu_10_ ? collector.start(state) : Fd();
+  if (!socket) return fail(socket.error());
+  const Fd& sink = *socket ? *socket : state;
+  if (const Result<> given = qmp_.give_fd("state", sink.get()); !given) return given;
+  migration_.clear();
+  Result<> saved = leave_ram_out(true);
+  // QEMU begins to save video memory while the VM runs, and under TCG it may miss writes to it.
+  if (saved && parse_xml(description.live).select_node("domain[@type='qemu']/devices/video")) {
+    saved = qmp_.order("stop");
+  }
+  if (saved) saved = qmp_.order("migrate", {{"uri", "fd:state"}});
+  if (saved) saved = wait_for_migration();
+  // The answer comes after QEMU has acted on any reset or shutdown that a vCPU had just asked for.
+  const Json outcome = qmp_.call("query-migrate").value_or(nullptr);
+  if (!saved) {
+    const std::string detail = text_at(outcome, "/error-desc");
+    return fail("QEMU can't save the VM: " + (detail.empty() ? saved.error() : detail));
+  }
+  if (const Result<> whole = collector.finish(); !whole) return whole;
+  if (state_ == State::kStopping && !status().suspended()) return fail("the VM runs again");
+
+  // It may have panicked since the last check. To run it, on either host, would hide that.
+  if (has_panicked_) change_status([](Status& status) { status.set_suspended(true); });
+
+  Trailer trailer;
+  trailer.set_panicked(has_panicked_);
+  *trailer.mutable_clock() = clock_.pack();
+  trailer.set_reboots(status().reboots());
+  trailer.set_suspended(status().suspended());
+  trailer.set_domain_digest(description.digest());
+  trailer.mutable_disk_sizes()->Assign(disk_sizes_.begin(), disk_sizes_.end());
+  if (const Result<> ended = append_trailer(state, trailer); !ended) return ended;
+  saved_state_ = std::move(state);
+  qemu_.ask(Request::kForgetCommands);
+  saved_disk_sizes_ = disk_sizes_;
+  saved_digest_ = description.digest();
+  saved_xml_ = description.live;
+  taken_back_ = TakenBack::kNone;
+  // It is suspended now, so its UEFI variables would not follow it.
+  return has_panicked_ && has_writable_flash() ? fail("the VM panicked as it stopped") : Result<>();
+}
+
+}  // namespace ferry::qemu
