@@ -18,13 +18,15 @@ ferry_library(ferry_fleet
   status/job_report.cc status/job_views.cc status/views.cc status/cell_status.cc status/ended_jobs.cc
   status/failed_jobs.cc status/patch_end.cc jobs/last_look.cc jobs/forgotten.cc
   jobs/missed_words.cc
-  jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/dispatch.cc jobs/steering.cc jobs/commands.cc
+  jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/steering.cc jobs/commands.cc
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
   jobs/older_leaders.cc
   model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc
   jobs/doubts.cc jobs/canaries.cc
   jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
-  jobs/patience.cc jobs/places.cc jobs/look_ahead.cc jobs/turns.cc jobs/soak.cc jobs/unmovable.cc
+  jobs/patience.cc jobs/places.cc jobs/turns.cc jobs/soak.cc jobs/unmovable.cc
+  dispatch/survey.cc dispatch/survey_guests.cc dispatch/survey_bystanders.cc dispatch/look_ahead.cc
+  dispatch/move_intents.cc dispatch/dry_run.cc dispatch/dispatch.cc
   orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_transport ferry_wire)
 

@@ -50,7 +50,7 @@ struct Settings {
   bool before_move_command = false;          // and for Effects::approvals
   bool unmovable_command = false;            // and for Effects::unmovable_guests
   bool budgets_span_cells = false;           // whether anything calls Cell::claim_budgets()
-  size_t most_to_look_ahead = 10'000;        // hosts times guests; see jobs/look_ahead.h
+  size_t most_to_look_ahead = 10'000;        // hosts times guests; see dispatch/look_ahead.h
   bool has_other_cells = false;              // and so each roll with a level is sent JobNews
   bool others_patch = false;                 // another live controller has a patch command
   bool others_check = false;                 // or a health command

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/message_differencer.h>
 
-#include "core/fleet/jobs/dispatch.h"
+#include "core/fleet/dispatch/dry_run.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"

@@ -5,11 +5,11 @@
 #include <cmath>
 #include <ranges>
 
+#include "core/fleet/dispatch/look_ahead.h"
 #include "core/fleet/jobs/canaries.h"
 #include "core/fleet/jobs/doubts.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
-#include "core/fleet/jobs/look_ahead.h"
 #include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/older_leaders.h"
 #include "core/fleet/jobs/patching.h"

@@ -93,7 +93,7 @@ bool is_on_trial(const Job& job, const Host& host) {
   const auto awaits_trial = [](const auto& kind) {
     return kind.second.as_canaries && !kind.second.is_on_trial;
   };
-  return allowance->to_empty == 0 || job.watch.awaits_canary ||
+  return allowance->to_empty == 0 || job.plan.awaits_canary ||
          (allowance->is_on_trial && std::ranges::any_of(job.watch.allowances, awaits_trial));
 }
 
@@ -111,7 +111,7 @@ void soak(Model& model, const Job& job, const Host& host) {
   const bool is_empty = job.request().soak_s() > 0 && !carries_guests(host);
   const bool has_given_up = !job.record->gave_up().empty();
   const bool any_may_go =
-      job.status->waiting_guests > 0 && !host.watch.suits_no_guest && !has_given_up;
+      job.status->waiting_guests > 0 && !host.plan.suits_no_guest && !has_given_up;
   if (is_empty && (any_may_go || guests_on_or_bound_for(host) > 0)) return time.counted_at.reset();
 
   const Duration more = model.awake() - time.counted_at.value_or(model.awake());
@@ -150,7 +150,7 @@ void load_trial_hosts(Model& model, const Job& job, Layout& layout, Index index,
                       std::span<const Host* const> hosts) {
   std::vector<TrialHost> on_trial;
   for (const Host* host : job.status->hosts) {
-    host->watch.suits_no_guest = false;
+    host->plan.suits_no_guest = false;
     if (!is_on_trial(job, *host) || !host->status->reachable || host->findings().is_set_aside)
       continue;
     if (host->report->hypervisor().probing()) return;
@@ -163,7 +163,7 @@ void load_trial_hosts(Model& model, const Job& job, Layout& layout, Index index,
                         .guests = guests_on_or_bound_for(*host),
                         .is_freeing_room = !std::ranges::all_of(host->report->guests(), stays)});
   }
-  if (job.watch.awaits_canary) settle_for_empty_soaks(model, job);
+  if (job.plan.awaits_canary) settle_for_empty_soaks(model, job);
   if (on_trial.empty() || job.request().soak_s() == 0) return;
   const TrialPlan trial = plan_trial(layout, index, on_trial);
   for (const Index empty : trial.left_empty) {
@@ -174,7 +174,7 @@ void load_trial_hosts(Model& model, const Job& job, Layout& layout, Index index,
                 "its patch changed its hypervisor, labels or memory, and no guest fits it");
       continue;
     }
-    host.watch.suits_no_guest = true;
+    host.plan.suits_no_guest = true;
     if (!host.watch.soak.counted_at || soak_left(model, job, host) > 0s ||
         awaits_speed_test(job, host))
       continue;

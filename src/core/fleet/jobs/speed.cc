@@ -353,7 +353,7 @@ void note_timing(Model& model, const EndedMove& move) {
 }
 
 bool awaits_speed_test(const Job& job, const Host& host) {
-  return !host.watch.cannot_be_timed &&
+  return !host.plan.cannot_be_timed &&
          (is_speed_hidden(job, host) || pages_for_yardstick(job, host) > 0);
 }
 
@@ -389,8 +389,8 @@ void take_as_yardstick(Model& model, const EndedMove& move) {
 }
 
 bool is_due_for_test(const Model& model, const Host& source) {
-  return !source.watch.tested_at ||
-         model.awake() - *source.watch.tested_at > model.settings.stuck_job;
+  return !source.plan.tested_at ||
+         model.awake() - *source.plan.tested_at > model.settings.stuck_job;
 }
 
 bool keeps_guest_from_test(const Model& model, const Migration& migration) {

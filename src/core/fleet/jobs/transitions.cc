@@ -107,7 +107,10 @@ void transition(Model& model, const Host& host, Turn turn) {
   if (row.to == kLatching || row.to == kPatching || row.to == kSoaking) {
     intent.turned_at = std::max(model.unix_time(), intent.turned_at + 1e-3);
   }
-  if (row.evidence != kKept) host.watch = {};
+  if (row.evidence != kKept) {
+    host.watch = {};
+    host.plan = {};
+  }
   if (row.evidence != kKept || row.to <= kPatching) attempt.findings = {};
   if (row.to == kFailed) {
     attempt.failed_in = attempt.reached();

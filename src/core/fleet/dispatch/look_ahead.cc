@@ -1,4 +1,4 @@
-#include "core/fleet/jobs/look_ahead.h"
+#include "core/fleet/dispatch/look_ahead.h"
 
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/put_off.h"
@@ -41,13 +41,13 @@ bool may_never_have_fitted(const Model& model, const Job& job) {
 }
 
 void drop_courses(const Model& model) {
-  for (const auto& [id, job] : model.jobs()) job.watch.course.reset();
+  for (const auto& [id, job] : model.jobs()) job.look_ahead.course.reset();
 }
 
 // Returns whether there were any.
 bool keep(const Outlook& outlook, std::vector<Course> courses) {
   for (size_t index = 0; index < courses.size(); ++index) {
-    outlook.jobs[index]->watch.course = std::move(courses[index]);
+    outlook.jobs[index]->look_ahead.course = std::move(courses[index]);
   }
   return !courses.empty();
 }
@@ -55,7 +55,7 @@ bool keep(const Outlook& outlook, std::vector<Course> courses) {
 bool follow(Model& model, const Outlook& outlook) {
   bool any = false;
   for (const Job* job : outlook.jobs) {
-    std::optional<Course>& course = job->watch.course;
+    std::optional<Course>& course = job->look_ahead.course;
     if (course && !course->steps.empty()) any = course->is_followed = model.plan_due = true;
   }
   return any;
@@ -85,7 +85,7 @@ std::vector<const Job*> jobs_to_look_ahead(const Model& model) {
                (at_work.size() == 1 || !job->request().urgent());
       });
   for (const auto& [id, job] : model.jobs()) {
-    std::optional<Course>& course = job.watch.course;
+    std::optional<Course>& course = job.look_ahead.course;
     if (!course) continue;
     if (course->steps.empty()) {
       course.reset();
@@ -123,23 +123,24 @@ bool turn_to_course(Model& model, const Job& job, const Outlook& outlook) {
   keep(outlook, chart_courses(outlook.at_rest));
   if (follow(model, outlook)) return follows_course(job);
   if (outlook.jobs.size() > 1 || may_never_have_fitted(model, job) ||
-      std::exchange(job.watch.searched_at, job.watch.done) == job.watch.done) {
+      std::exchange(job.look_ahead.searched_at, job.watch.done) == job.watch.done) {
     return false;
   }
-  job.watch.course = find_detour(outlook.at_rest[0].layout, outlook.at_rest[0].job);
+  job.look_ahead.course = find_detour(outlook.at_rest[0].layout, outlook.at_rest[0].job);
   return follow(model, outlook);
 }
 
 bool awaits_other_course(const Model& model, const Job& job) {
   return follows_course(job) && std::ranges::any_of(model.jobs(), [&](const auto& entry) {
            const Job& other = entry.second;
-           return follows_course(other) && other.watch.course->turn < job.watch.course->turn;
+           return follows_course(other) &&
+                  other.look_ahead.course->turn < job.look_ahead.course->turn;
          });
 }
 
 void note_move_on_course(Model& model, const Job& job, const Vm& vm, const Layout::Guest& guest,
                          const Host& destination, bool is_careful) {
-  std::optional<Course>& course = job.watch.course;
+  std::optional<Course>& course = job.look_ahead.course;
   if (!is_careful || !course) return drop_courses(model);
   if (!course->is_followed) return;
   const std::optional<Course::Step> step = take_step(*course, guest, destination.index_in_plan);

@@ -29,7 +29,7 @@ bool has_no_step_left(const Model& model, const Job& job);
 bool turn_to_course(Model& model, const Job& job, const Outlook& outlook);
 
 inline bool follows_course(const Job& job) {
-  return job.watch.course && job.watch.course->is_followed;
+  return job.look_ahead.course && job.look_ahead.course->is_followed;
 }
 // Whether its course begins only where that of another job ends.
 bool awaits_other_course(const Model& model, const Job& job);

@@ -1,4 +1,4 @@
-// Lays out the status for the planner, and turns the planner's answer into intent.
+// One step of a cell's jobs: survey the cell, ask the planner, and turn its answer into intent.
 #pragma once
 
 #include "core/fleet/model/model.h"
@@ -11,8 +11,5 @@ enum class Scope { kMoves, kWaves };
 
 // Advances the jobs, and starts what the planner says.
 void dispatch(Model& model, Scope scope);
-
-// What a job would do, if it were submitted now. Changes nothing.
-api::Plan dry_run(const Model& model, const Job& job);
 
 }  // namespace ferry::fleet
