@@ -9,6 +9,7 @@ import pytest
 
 from tests.lab import sandbox, system
 from tests.lab.records import Records
+from tests.lab.timing import table
 
 pytestmark = pytest.mark.parallel
 
@@ -66,6 +67,17 @@ def test_three_shares_roll_a_fleet_and_their_merged_records_pass(tmp_path):
 
     refused = lab("merge", *folders[:2], "--into", tmp_path / "partial")
     assert refused.wait() == 2
+
+
+def test_shares_hand_guests_over_whole_if_the_job_says_so_and_tell_where_the_time_went(tmp_path):
+    calm = {"count": 12, "memory_mib": 8, "workload": {"pattern": "idle"}}
+    job = SCENARIO["job"] | {"mode": "hybrid", "whole_handover": True, "patch_s": 2}
+    report, _ = run_shares(tmp_path, SCENARIO | {"guests": [calm], "job": job})
+    assert report["ok"]
+    assert report["whole_moves"] > 0
+    printed = table.markdown(Records(tmp_path / "merged"))
+    assert "the job over the limit" in printed
+    assert "never" not in printed and "not measured" not in printed
 
 
 def test_shares_that_are_asked_to_take_stock_in_mid_job_leave_whole_records(tmp_path):

@@ -24,6 +24,7 @@ from tests.lab.run.dashboard_proxy import DashboardProxy
 from tests.lab.run.narrator import Narrator
 from tests.lab.run.runner import Runner
 from tests.lab.share import commands as share_commands
+from tests.lab.timing import table
 
 DEMO = Path(__file__).with_name("demo.json")
 DEMOS = {"model": DEMO, "linux": DEMO.with_name("demo-linux.json")}
@@ -125,6 +126,10 @@ def draw(options):
     print(path)
 
 
+def time(options):
+    print(table.markdown(Records(options.folder)))
+
+
 def up(options):
     print(interactive.up(_runnable_plan(options.scenario, flaw=options.firmware), options.name))
 
@@ -170,6 +175,9 @@ def _parser():
     drawing = command("draw", draw, "draw the records that `run --keep` left, as one HTML page")
     drawing.add_argument("folder", type=Path)
     drawing.add_argument("page", type=Path, nargs="?", help="by default report.html in the folder")
+
+    timing = command("time", time, "say where the time went, by the records that `run --keep` left")
+    timing.add_argument("folder", type=Path)
 
     starting = command("up", up, "start a scenario's fleet and guests, and leave them running")
     starting.add_argument("scenario", type=Path, nargs="?", default=DEMO)

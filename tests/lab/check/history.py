@@ -38,6 +38,8 @@ class History:
         self.end = moments["end"]["time"]
         self.clock_doubt_s = moments["end"].get("clock_doubt_s", 0)  # between two machines
         self.on_many_machines = "clock_doubt_s" in moments["end"]
+        # On many machines, that of each host's machine.
+        self.addresses = next((line["of_hosts"] for line in records.read("addresses")), {})
         self.job = records.read("job")
         self.halted = any(line["state"] == "halted" for line in self.job)
         ended = moments["job_end"]["job_ended"]

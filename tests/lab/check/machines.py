@@ -1,9 +1,9 @@
 """The figures that only a run on many machines has."""
 
-import bisect
 import collections
 import math
 
+from tests.lab.check.cores import Cores
 from tests.lab.check.figures import spread
 from tests.lab.check.recovery import overlap_s
 
@@ -15,15 +15,14 @@ def figures(history, recoveries):
     if not history.on_many_machines:
         return {}
     silences = history.read("silences")
-    addresses = history.read("addresses")[0]["of_hosts"]
-    stolen = {line["address"]: line["samples"] for line in history.read("stolen")}
+    machines, cores = history.read("addresses")[0]["of_machines"], Cores(history)
     job = history.job_start, history.job_end
     return {
         "emptied_s": spread(_emptied_s(history)),
-        "stolen_s": [_stolen_s(samples, *job) for samples in stolen.values()],
-        "pairs": list(_pairs(history, recoveries, addresses, stolen)),
+        "stolen_s": [_stolen_s(cores, machine, *job) for machine in machines],
+        "pairs": list(_pairs(history, recoveries, machines, cores)),
         "false_pause_evidence": [
-            _evidence(history, recovery.migration, began, ended, silences, addresses)
+            _evidence(history, recovery.migration, began, ended, silences)
             for recovery in recoveries
             for began, ended, explained in recovery.pauses()
             if not explained
@@ -40,20 +39,19 @@ def _emptied_s(history):
     return [moment - history.job_start for moment in last.values()]
 
 
-def _stolen_s(samples, start, end):
+def _stolen_s(cores, machine, start, end):
     """The processor time that a machine's hypervisor kept from it between two moments."""
-    first, last = (bisect.bisect(samples, [moment]) for moment in (start, end))
-    return round(samples[last - 1][1] - samples[first][1], 1) if first < last else 0
+    return round(cores.used_s(machine, start, end)["stolen"], 1)
 
 
-def _pairs(history, recoveries, addresses, stolen):
+def _pairs(history, recoveries, machines, cores):
     """A row for each two machines that guests moved between. Ferry's rate counts only the guests'
     non-zero bytes, over the time in which a move was in flight there and none was paused."""
-    indexes = {address: index for index, address in enumerate(stolen)}
+    indexes = {address: index for index, address in enumerate(machines)}
     plain = {tuple(line["addresses"]): round(line["mbit"]) for line in history.read("plain_tcp")}
     by_ends = collections.defaultdict(list)
     for recovery in recoveries:
-        source, destination = (addresses[host] for host in recovery.migration.pair)
+        source, destination = (history.addresses[host] for host in recovery.migration.pair)
         if source != destination and recovery.migration.in_flight_from < math.inf:
             by_ends[source, destination].append(recovery)
     for ends in sorted(by_ends, key=lambda ends: [indexes[end] for end in ends]):
@@ -70,14 +68,14 @@ def _pairs(history, recoveries, addresses, stolen):
             "until_s": round(end - history.job_start, 1),
             "ferry_mbit": round(size * 8e-6 / sending_s) if sending_s > 0 else None,
             "plain_tcp_mbit": plain.get(ends),
-            "stolen_s": [_stolen_s(stolen[each], start, end) for each in ends],
+            "stolen_s": [_stolen_s(cores, each, start, end) for each in ends],
         }
 
 
-def _evidence(history, migration, began, ended, silences, addresses):
+def _evidence(history, migration, began, ended, silences):
     """`path_silent_s` is the longest gap in the lab's own datagrams between the same two machines,
     in either direction, just before the pause. If it is 0, the fault is probably Ferry's."""
-    ends = {addresses[host] for host in migration.pair}
+    ends = {history.addresses[host] for host in migration.pair}
     gaps = [
         line["time"] - line["began"]
         for line in silences

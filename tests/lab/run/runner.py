@@ -11,7 +11,7 @@ from tests.lab.fleet.bmc import Bmc
 from tests.lab.fleet.deployment import Deployment
 from tests.lab.network.cross_traffic import CrossTraffic
 from tests.lab.linux.tenants import count_data_bytes
-from tests.lab.run import director
+from tests.lab.run import cores, director
 from tests.lab.run.kernel_view import KernelView
 from tests.lab.run.mappings import HugeMappings
 from tests.lab.run.narrator import ClientWatch
@@ -165,6 +165,7 @@ class Runner(BaseRunner):
         self._narrator.job_began()
         say(f"{job.kind}: {' '.join(job.hosts)}, {len(self._plan.to_move)} guests to move")
         self._director.begin()
+        self._background.every(cores.PERIOD_S, lambda: cores.record(self.records))
         self._background.once(self._follow_job)
         self._background.every(max(0.2, len(self._plan.guests) / 2000), self._observer.step)
         self._background.every(max(0.25, len(fleet.hosts) / 200), fleet.watch)

@@ -1,4 +1,4 @@
-"""One machine's part of a fleet. It sees the rest only through Ferry's API, as a user does."""
+"""One machine's part of a fleet. It sees the other machines only through Ferry's API, as a user does."""
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -14,6 +14,8 @@ from tests.lab.share.machines import DISKS, SharedMachineController, SharedMachi
 
 # Machines are started by hand, and not at one moment.
 START_PATIENCE_S = 600
+# All machines together ask about the whole fleet this often. More would load the API that they time.
+_POLLS_PER_S = 10
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,7 @@ class FleetShare(Deployment):
         self.fleet = plan.scenario.fleet
         self.topology = topology = plan.topology
         self.records = records
+        self.poll_s = max(1, len(layout.addresses) / _POLLS_PER_S)
         system.mount("tmpfs", HUGE_DIR, "huge=always,size=0")
         for link, folder in ((DISKS, disks_dir), (GUEST_RECORD_DIR, records.guests_dir)):
             folder.mkdir(parents=True, exist_ok=True)
@@ -45,6 +48,7 @@ class FleetShare(Deployment):
             place = topology.places[name]
             if name in topology.controllers:
                 self.controllers[name] = SharedMachineController(place, records, topology)
+                self.controllers[name].whole_handover = plan.scenario.job.whole_handover
             else:
                 own_flags = flags | {"tls-dir": credentials.tls_dir("hosts", name)}
                 self.hosts[name] = SharedMachineHost(
@@ -70,7 +74,14 @@ class FleetShare(Deployment):
         def reached():
             return (self.api.get("/v1/status") or {}).get(kind, {}).get(state) == count
 
-        self._wait_for(reached, f"{count} {kind} to be {state}", START_PATIENCE_S, every_s=1)
+        self._wait_for(reached, f"{count} {kind} to be {state}", START_PATIENCE_S, self.poll_s)
+
+    def hosts_that_may_be_safe(self):
+        """What the API says of each of our hosts whose own agent calls it safe to reboot."""
+        for host in self.hosts.values():
+            if host.powered and (host.ask(timeout_s=0.5) or {}).get("safe_to_reboot"):
+                if answer := self.api.get(f"/v1/hosts/{host.name}"):
+                    yield answer
 
     def leader(self):
         cells = (self.api.get("/v1/status") or {}).get("cells", [])

@@ -11,7 +11,7 @@ from tests.lab.share import outside
 from tests.lab.share.clock import Correction
 from tests.lab.share.layout import Layout
 
-_KINDS = "answers calls copies counters exits job losses moves patches plain_tcp silences status usage".split()
+_KINDS = "answers calls copies cores counters exits job losses moves patches plain_tcp silences status usage".split()
 _TIME_KEYS = ("time", "asked", "began")
 
 
@@ -23,7 +23,8 @@ def merge(folders, faults_path, merged):
     layout = Layout(
         plan.topology, about["addresses"], about["controllers_from"], about["racks_from"]
     )
-    merged.add("addresses", of_hosts={name: p.address for name, p in plan.topology.hosts.items()})
+    of_hosts = {name: place.address for name, place in plan.topology.hosts.items()}
+    merged.add("addresses", of_hosts=of_hosts, of_machines=layout.addresses)
     faults = outside.read(faults_path, layout) if faults_path else ()
     outside.write_down(faults, layout, merged)
     gone = {
@@ -35,10 +36,8 @@ def merge(folders, faults_path, merged):
 
     clocks = [Correction(share.read("clock")) for share in shares]
     merged.guests_dir.mkdir()
-    for address, share, clock in zip(layout.addresses, shares, clocks):
+    for share, clock in zip(shares, clocks):
         _copy(share, clock, merged)
-        samples = [(clock.seconds(l["time"]), l["stolen_s"]) for l in share.read("traffic")]
-        merged.add("stolen", address=address, samples=samples)
     for name in ("job_start", "job_end"):
         line = _moment(shares[0], name)
         sent = {i: _sent_by(*share, line["time"]) for i, share in enumerate(zip(shares, clocks))}

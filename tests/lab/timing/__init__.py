@@ -1,0 +1,1 @@
+"""Where a job's time went, beside the least that its hardware could need."""
