@@ -1,0 +1,46 @@
+"""A controller whose `--store` has one address takes that member's word, though the store has three.
+
+With `twice` it is given that address two times, so the member would confirm its own answers.
+"""
+
+import urllib.request
+
+from store_scenes import *
+
+
+def transactions_at(store, names):
+    tls = urllib.request.HTTPSHandler(context=store.tls)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
+    return sum(
+        float(line.split()[-1])
+        for name in names
+        for line in opener.open(f"https://{store.addresses[name]}:2379/metrics")
+        if line.startswith(b"grpc_server_handled_total") and b'"Txn"' in line
+    )
+
+
+def check():
+    system.run("ip", "link", "set", "lo", "up")
+    plane = ControlPlane(sandbox.ROOT, {"h0": ("r", "a")})
+    store, api = plane.store, plane.client("c0")
+    store.start()
+    store.wait_until_whole()
+    given = [f"{store.addresses['s0']}:2379"] * (2 if "twice" in sys.argv else 1)
+    before = transactions_at(store, ["s1", "s2"])
+    plane.start_controllers("c0", members=",".join(given))
+    is_answered = lambda: api.try_call("GET", "/v1/jobs")[0] == 200
+    gives_up = lambda: "no second member" in plane.log("c0").read_text()
+    until(lambda: is_answered() or gives_up(), "it to answer or give up", 60)
+    if "twice" in sys.argv:
+        return None if gives_up() else "a member confirmed its own answers"
+    until(is_answered, "it to lead", 60)
+    if transactions_at(store, ["s1", "s2"]) == before:
+        return "it leads a cell, and no second member has been asked"
+    store.kill("s0")
+    term = lambda: api.get("/v1/status")["cells"][0].get("term")
+    writes = lambda: transactions_at(store, ["s1", "s2"])
+    before = writes()
+    until(lambda: writes() > before + 40 and term(), "it to lead through the other two", 60)
+
+
+main(check)
