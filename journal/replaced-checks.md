@@ -549,3 +549,7 @@ Five other tests of `patch-host` still read the machine's own `/boot`, so a kern
 These are weaker than they should be:
 - `arrived_vm_that_powers_off_stays_asleep` had to pass, and [one line of its plain form](bugs/libvirt-arrived-vm-stays-asleep.md) is now an expected failure. That has had no review.
 - `slow_uplink_fails_a_sound_host` and its form `source` pass now, and are still marked `open`.
+
+## The rule for P19 judges slow answers
+`terms_rise` ignored the leader's name in every answer that took 0.1 s or more, which hid [a bug](bugs/status-pairs-a-new-leader-with-an-old-term.md).
+It now does so only for a controller that may run an earlier release, so it judges all that it did before, and more. It has had no independent review.

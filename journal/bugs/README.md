@@ -45,7 +45,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (738)
+## Fixed (740)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -703,6 +703,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-old-narrowing-raises-a-concern-again](status-old-narrowing-raises-a-concern-again.md) | a move to a named host raised `spread_narrowed` |
 | [status-orphans-stall-stands-still](status-orphans-stall-stands-still.md) | the stall of a halted guest stood still once its loss was retracted |
 | [status-outage-never-cleared](status-outage-never-cleared.md) | a page about the store was never cleared if its controller restarted |
+| [status-pairs-a-new-leader-with-an-old-term](status-pairs-a-new-leader-with-an-old-term.md) | `/v1/status` shows one term with two leaders |
 | [status-patching-with-guests](status-patching-with-guests.md) | after a restore, a host with guests was listed as patching |
 | [status-pause-clears-a-silence](status-pause-clears-a-silence.md) | a silent host was announced as cleared when a move of its paused |
 | [status-quarantine-is-called-silence](status-quarantine-is-called-silence.md) | a job said that a quarantined host was silent or flapping |
@@ -741,6 +742,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [moved-members-never-form-a-store](store-moved-members-never-form-a-store.md) | members whose addresses changed while the store was stopped never formed it again |
 | [store-no-keeper](store-no-keeper.md) | a member ran without its keeper of snapshots, and only logged that |
 | [old-store-prevails-over-a-store-of-one](store-old-store-prevails-over-a-store-of-one.md) | a store that was recovered with fewer members lost to the one that it had replaced |
+| [store-one-address-skips-the-second-member](store-one-address-skips-the-second-member.md) | one `--store` address silently turns the second member's check off |
 | [one-lost-disk-is-called-a-majority](store-one-lost-disk-is-called-a-majority.md) | one lost disk kept the store down, if a power cut came while another member caught up |
 | [store-one-members-word](store-one-members-word.md) | a controller took one checked member's word |
 | [store-overlapping-backups](store-overlapping-backups.md) | two backups to one file ruined it, though one said that it had saved the store |

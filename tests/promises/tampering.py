@@ -154,6 +154,17 @@ lie(19)(
         for cell in c["answer"]["cells"]
     )
 )
+lie(19)(
+    lambda h: (
+        (cell, {"leader": "another"})
+        for c in sorted(
+            filter(done, h.calls["show status"]), key=lambda c: c["asked"] - c["answered"]
+        )
+        if not h.may_be_old(c["via"], c["asked"], c["answered"])
+        for cell in c["answer"]["cells"]
+        if "leader" in cell
+    )
+)
 lie(22)(lambda h: ((call, {"status": 409}) for call in h.calls["cordon"] if done(call)))
 lie(22)(lambda h: ((call, {"status": 422}) for call in h.calls["submit"] if done(call)))
 lie(23)(

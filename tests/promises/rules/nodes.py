@@ -91,8 +91,11 @@ def terms_rise(h):
     for call in filter(done, h.calls["show status"]):
         for cell in each(h, (cell for cell in call["answer"]["cells"] if "term" in cell)):
             cells[cell["id"]].append(View(call["asked"], call["answered"], call["via"], cell))
-            # The leader's name is filled in by the controller that was asked, once the answer has come.
-            if "leader" in cell and call["answered"] - call["asked"] < 0.1:
+            # An earlier release fills in the leader's name only once every cell has answered.
+            may_be_mispaired = call["answered"] - call["asked"] >= 0.1 and h.may_be_old(
+                call["via"], call["asked"], call["answered"]
+            )
+            if "leader" in cell and not may_be_mispaired:
                 leaders[cell["id"], cell["term"]].add(cell["leader"])
     for cell, views in cells.items():
         for old, new in in_order(views, lambda item: item["term"]):
