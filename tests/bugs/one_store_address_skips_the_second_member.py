@@ -3,9 +3,12 @@
 With `twice` it is given that address two times, so the member would confirm its own answers.
 """
 
+import sys
 import urllib.request
 
-from store_scenes import *
+from fleet import main, until
+from tests.integration.rigs.control_plane import ControlPlane
+from tests.lab import sandbox, system
 
 
 def transactions_at(store, names):

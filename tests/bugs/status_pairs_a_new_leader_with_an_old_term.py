@@ -3,9 +3,13 @@
 One cell's leader is frozen, so the answer waits. Meanwhile the other cell, which has answered, passes to a new leader.
 """
 
+import json
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from store_scenes import *
+from fleet import main, until
+from tests.integration.rigs.control_plane import ControlPlane
+from tests.lab import sandbox, system
 
 
 def cells_in(status):
