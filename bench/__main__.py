@@ -25,6 +25,7 @@ def _parse():
     add("--rounds", type=int, metavar="N", help="instead of each case's own number")
     add("--from-round", type=int, default=0, metavar="N", help="added to the scenario's seed")
     add("--previous", default=ferry.PREVIOUS_COMMIT, help="the older commit, or its built tree")
+    add("--third", default=ferry.COMMIT_OF_0_3, help="the same, of version 0.3")
     add("--first", default=ferry.FIRST_COMMIT, help="the same, of the first version")
     add("--together", action="store_true", help="all runs at once, for cases that mostly wait")
     add("--touch-memory", action="store_true", help="first use most free memory once, in a new VM")

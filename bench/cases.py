@@ -13,6 +13,8 @@ from tests.lab.plan import Plan
 SYSTEMS = {
     "hybrid": ("Ferry, hybrid", ferry.in_mode("hybrid")),
     "ferry": ("Ferry, post-copy", ferry.in_mode("postcopy")),
+    "0.4-hybrid": ("version 0.4, hybrid", ferry.in_mode("hybrid")),
+    "0.4": ("version 0.4, post-copy", ferry.in_mode("postcopy")),
     "0.3-hybrid": ("version 0.3, hybrid", ferry.in_mode("hybrid")),
     "0.3": ("version 0.3, post-copy", ferry.in_mode("postcopy")),
     "first": ("the first version, post-copy", ferry.in_mode("postcopy")),
@@ -33,7 +35,8 @@ SYSTEMS = {
     "bare-poll": ("bare fault, polling", bare.fault_round_trip("poll")),
 }
 # For each older Ferry, the option that names its commit.
-OLDER = {"0.3-hybrid": "previous", "0.3": "previous", "first": "first"}
+OLDER = {"0.4-hybrid": "previous", "0.4": "previous", "first": "first"}
+OLDER |= {"0.3-hybrid": "third", "0.3": "third"}
 
 
 @dataclass(frozen=True)
@@ -108,7 +111,7 @@ _LARGE = (
     "data_gbit time_over_bound moving_cpu_s_per_gib wire_over_data page_faults fault_wait_us.p99"
     f" {_HYBRID}"
 )
-_BOTH_RELEASES = "0.3 0.3-hybrid ferry hybrid"
+_EACH_RELEASE = "0.3 0.3-hybrid 0.4 0.4-hybrid ferry hybrid"
 _FAST_RIVALS = "qemu10-tls qemu10 iperf3-8"
 _RIVALS = "qemu-tls qemu qemu-single iperf3"
 
@@ -180,7 +183,7 @@ CASES = {
     for case in (
         Case(
             "main-job",
-            f"{_BOTH_RELEASES} first",
+            f"{_EACH_RELEASE} first",
             f"{_HYBRID} stall_s.p99 any_vcpu_stall_s.mean calm_stall_s.mean moves_per_guest"
             " fault_wait_us.p50 resume_s.max agent_mib_per_migration moving_cpu_s_per_gib",
             rounds=10,
@@ -225,10 +228,10 @@ CASES = {
         Case("one-guest-uncapped", f"0.3 ferry {_RIVALS} iperf3-8", _ONE_GUEST, 5),
         Case("one-guest-500m", "0.3 ferry", _ONE_GUEST),
         Case("one-writer", "0.3-hybrid ferry hybrid qemu-hybrid", _HYBRID),
-        Case("big-guest", f"{_BOTH_RELEASES} {_FAST_RIVALS}", _LARGE),
+        Case("big-guest", f"{_EACH_RELEASE} {_FAST_RIVALS}", _LARGE),
         Case(
             "big-guest-100g",
-            f"{_BOTH_RELEASES} {_FAST_RIVALS}",
+            f"{_EACH_RELEASE} {_FAST_RIVALS}",
             _LARGE,
             scenario="big-guest",
             fleet={"host_link_mbit": 100_000},

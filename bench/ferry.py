@@ -16,14 +16,8 @@ from tests.lab.records import Records
 
 _WORK = system.REPOSITORY / "build/bench"
 
-# The last commit before the version was raised, so nobody has to remember to change it here.
-# It is empty if the history is missing, as in a shallow clone.
-PREVIOUS_COMMIT = subprocess.run(
-    ["git", "log", "-1", "--format=%P", r"-Gproject\(ferry VERSION", "CMakeLists.txt"],
-    cwd=system.REPOSITORY,
-    capture_output=True,
-    text=True,
-).stdout[:7]
+PREVIOUS_COMMIT = "3ba5b251"  # the last of 0.4, which runs beside this release
+COMMIT_OF_0_3 = "3884011"
 FIRST_COMMIT = "9ddc473"  # the first that ran the main job
 
 
@@ -62,7 +56,7 @@ def _run(trial, mode):
         tree, environment = trial.older_tree, dict(os.environ)
         if tree:
             environment |= {"PYTHONPATH": str(tree), "FERRY_BIN": str(tree / "build/release/bin")}
-        elif trial.case.whole_handover:
+        if trial.case.whole_handover and not trial.system.startswith(("0.3", "first")):
             command.append("--whole-handover")
         if trial.case.tracks_holes:
             environment["LD_PRELOAD"] = str(_build_as_dense())

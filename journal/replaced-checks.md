@@ -553,3 +553,21 @@ These are weaker than they should be:
 ## The rule for P19 judges slow answers
 `terms_rise` ignored the leader's name in every answer that took 0.1 s or more, which hid [a bug](bugs/status-pairs-a-new-leader-with-an-old-term.md).
 It now does so only for a controller that may run an earlier release, so it judges all that it did before, and more. It has had no independent review.
+## Mixed fleets run the last programs of 0.4
+0.3 and 0.4.0 no longer run beside these programs, and CI builds only `3ba5b251`. Every test that ran one of those two now runs `3ba5b251` in its place, with the same assertions, except as listed here. **None of this has had its independent check yet.**
+Where a script's bug needed something that only the older release lacked, the script now shows only that the two releases work together. The code that reads what 0.4.0 stored is still there, and so are its unit tests.
+
+| the check | what changed |
+| --- | --- |
+| five tests in `test_upgrade` and `test_store_releases` | they ran once with 0.3 and once with 0.4.0, and now run once |
+| `test_a_limit_on_a_racks_hosts_is_kept_or_refused...` | it still demands that the limit is kept after going back. Both releases have that key, so each must now accept it. The refusals of `uid`, and of a roll with no level, are demanded by `test_a_request_is_refused_while_any_controller_lacks_its_feature`, beside a heartbeat with no features |
+| `test_a_source_of_the_last_release_is_reached_past_a_third_host...` | 0.3 forwarded nothing. The older third host must now carry the pages itself |
+| `test_a_guest_moves_to_and_from_the_last_release_by_post_copy` | both moves must now be whole |
+| `test_under_an_agent_of_the_previous_release_the_stop_counts_as_the_commit` | the same scene now demands what it does of today's agent: the VM ends, and stays defined only on its source |
+| `test_a_vm_of_the_previous_release_gets_its_lease...` | it no longer suspends and resumes the VM to give it a lease |
+| `test_going_back_is_refused_while_a_guest_needs_this_release` | going back to 0.3 must be refused with guests or without, and going back to 0.4 must work. The checks of 0.3's settings went with their code, and so did one line on `needs-0.4` in `test_large_vms` |
+| `going_back_leaves_a_host_without_its_agent`, `enrolment_that_outlasts_a_downgrade_never_moves` | they passed if the package refused. They must now go back, and finish the move |
+| `recover_ignores_a_disk_set_aside` | it makes the members unchecked by removing their digests, and asserts that the disk was set aside |
+| the rules of `./dev promises` | all eleven excuses for a `mixed` fleet are gone |
+| `HostsDownInARack.TheShareThatRelease3ReadsIsWithinTheLimit` | nothing writes that form now. The test builds it, and demands the same readings |
+| `PatchEnd.AnAgentOfRelease3IsWaitedForUntilItRestarts`, `test_an_agent_tells_what_a_vm_of_the_last_release_has_left_behind` | deleted with their subjects, an agent and a `ferry-qemu` of 0.3 |

@@ -14,7 +14,6 @@ bool is_enrolled(const GuestCondition& condition) {
                                                     condition.trouble() == GuestCondition::STOPPED);
 }
 
-// It has no <domain>, so a ferry-qemu of 0.3 refuses it.
 std::string running_domain_workload(bool owners_stay) {
   return fmt::format(R"(<running-domain owners-stay="{}"/>)", owners_stay);
 }

@@ -12,7 +12,7 @@ namespace ferry::wire {
 constexpr int kMostDomains = 256;  // in one census; with more, it has a doubt
 constexpr int kMostIdentities = 1024;
 
-// Why an enrolled guest can't move. The processes of 0.3 say the same, so leaders look for it.
+// Why an enrolled guest can't move. Leaders look for these very words.
 constexpr const char* kOutsideFerry =
     "it is not under Ferry until its next start, or until `virsh migrate` brings it here";
 

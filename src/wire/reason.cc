@@ -7,7 +7,6 @@
 namespace ferry::wire {
 namespace {
 
-// A leader of 0.3 still reads how these begin, as kOldOpenings lists.
 std::string_view form_of(Cause cause) {
   switch (cause) {
     case GUEST_ABSENT:

@@ -43,7 +43,7 @@ Blame blame_for(Cause cause);
 std::string name_of(Cause cause);
 Cause cause_named(std::string_view name);
 
-// Version 0.3 sends and stores sentences with no code. This alone reads their words.
+// Release 0.3 stored sentences with no code. This alone reads their words.
 Reason coded(Cause cause, std::string text);
 
 // For any message that has a `cause` and a `reason`.

@@ -39,7 +39,7 @@ inline uint64_t padded_end(const Region& region) {
 
 // The guest's NUMA nodes by their numbers, and then its DIMMs as the XML lists them. Never empty.
 Result<std::vector<BoundRegion>> read_regions(pugi::xml_node domain);
-// The list for a VmSpec. A VM that version 0.3 could run has none.
+// The list for a VmSpec. A VM whose memory is one plain region has none.
 Regions list_for_spec(const std::vector<BoundRegion>& regions);
 // Fails unless the spec's regions, if it has any, fill its image.
 Result<> check_regions(const VmSpec& spec);

@@ -42,7 +42,7 @@ NumberSet map_cpus(const NumberSet& cpus, const Repinning& repinning) {
   for (const NodeCpus& from : repinning.from()) {
     for (const uint32_t cpu : from.cpus()) unknown.erase(cpu);
   }
-  // A source of 0.3 does not tell of its CPUs. libvirt refuses those that this host lacks.
+  // A source may not tell of its CPUs. libvirt refuses those that this host lacks.
   if (unknown == cpus) return cpus;
   NumberSet found;
   NumberSet all;

@@ -11,7 +11,7 @@ namespace ferry::wire {
 
 using Topology = google::protobuf::RepeatedPtrField<NodeCpus>;
 
-// A source's agent adds this element to an offer. Version 0.3 neither writes nor reads it.
+// A source's agent adds this element to an offer.
 std::string topology_text(const Topology& topology);
 Topology read_topology(const pugi::xml_document& offer);
 

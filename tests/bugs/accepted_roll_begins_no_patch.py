@@ -12,14 +12,14 @@ from fleet import main, within
 from promise_scenes import CONTROL
 from roll_scenes import FORM, RolledFleet
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 
 def check():
     is_upgraded = FORM == "upgraded"
     rules = {} if is_upgraded else {"policies": [{"name": "told", "notice_s": 8}]}
     fleet = RolledFleet(racks=1, rules=rules, flags={"stuck-after-s": 5})
-    fleet.controllers["c0"].programs = PROGRAMS_OF_0_4 if is_upgraded else None
+    fleet.controllers["c0"].programs = OLD if is_upgraded else None
     fleet.start()
     for host in fleet.hosts:
         fleet.boot(f"on-{host}", host)

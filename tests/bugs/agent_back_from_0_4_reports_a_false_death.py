@@ -6,7 +6,7 @@ So after a restore the deleted guest is announced as lost. Breaks "Lost needs ev
 from admitted_rig import all_hosts_heard, back_up, crash_agent, restore, state_of
 from fleet import Fleet, main, until, within
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 
 def check():
@@ -17,7 +17,7 @@ def check():
     fleet.boot("db", "r0h0")
     uid = fleet.get("vms/db")["uid"]
     until(lambda: uid.encode() in (host.data_dir / "past").read_bytes(), "its note", 30)
-    ours, host.programs = host.programs, PROGRAMS_OF_0_4
+    ours, host.programs = host.programs, OLD
     crash_agent(fleet, "r0h0")
     fleet.must("DELETE", f"/v1/vms/{uid}")
     until(lambda: state_of(fleet, uid) == 404, "the deletion", 60)

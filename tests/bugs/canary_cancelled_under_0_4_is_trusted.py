@@ -8,7 +8,7 @@ from fleet import main, until
 from promise_scenes import CONTROL
 from roll_scenes import RolledFleet
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 RULES = {"policies": [{"name": "prod", "selector": "tier=prod", "never_canary": True}]}
 
@@ -18,7 +18,7 @@ def check():
     fleet.start()
     fleet.boot("test", "r0h1")
     fleet.boot("prod", "r0h1", more={"labels": ["tier=prod"]})
-    fleet.controllers["c0"].programs = None if CONTROL else PROGRAMS_OF_0_4
+    fleet.controllers["c0"].programs = None if CONTROL else OLD
     fleet.elect()
     roll = fleet.roll(soak_s=600)
     until(lambda: fleet.get(roll)["canary"]["state"] == "soaking", "the soak", 60)

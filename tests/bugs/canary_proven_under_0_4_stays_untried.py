@@ -9,7 +9,7 @@ from fleet import main, until
 from promise_scenes import CONTROL
 from roll_scenes import RolledFleet
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 RULES = {"policies": [{"name": "prod", "selector": "tier=prod", "never_canary": True}]}
 
@@ -22,7 +22,7 @@ def check():
     roll = fleet.roll(soak_s=600)
     until(lambda: fleet.get(roll)["canary"]["state"] == "soaking", "the soak", 60)
     assert fleet.flashes[0]["host"] == "r0h0"
-    fleet.controllers["c0"].programs = None if CONTROL else PROGRAMS_OF_0_4
+    fleet.controllers["c0"].programs = None if CONTROL else OLD
     fleet.elect()
     fleet.post(roll + "/change", soak_s=1)
     assert fleet.outcome(roll, 60)["state"] == "completed", fleet.story(roll)

@@ -12,11 +12,10 @@ from libvirt_rig import is_stamped, run
 from packaged import NEW, Rack
 from promise_scenes import must_ferry
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4 as OLD
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 
 def check():
-    packaged.OLD = OLD
     first, then = (NEW, OLD) if "back" in sys.argv else (OLD, NEW)
     fleet = Rack(first, then)
     here = fleet.all[0]

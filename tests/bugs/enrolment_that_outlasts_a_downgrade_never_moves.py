@@ -28,8 +28,6 @@ def check():
     )
     if CONTROL:
         assert here.libvirt.virsh("start", "web") == ""
-    if list(here.run_dir.glob("guests/*/needs-0.4")):
-        return None  # the package refuses to go back
     fleet.install(here, OLD)
     if not CONTROL and here.libvirt.virsh("start", "web"):
         return None  # a refusal harms nothing

@@ -2,7 +2,7 @@
 
 Nothing refuses that. The agent of 0.3 exits with 2, after which its unit does not restart it, and a split guest stays blocked. Breaks Q37 and P154.
 Cause: 0.4 reads all of TOML and 0.3 does not, and deploy/package/prerm looks only at the guests.
-With `control` the list is on one line. Only prerm and 0.3's preinst are run, on a folder in the sandbox.
+With `control` the list is on one line. Only prerm and the older preinst are run, on a folder in the sandbox.
 """
 
 import os
@@ -38,7 +38,7 @@ def check():
     shutil.copy("deploy/package/prerm", root)
     (root / "usr/bin").mkdir(parents=True)
     for folder in (root, root / "usr/bin"):
-        (folder / "ferry-check-config").symlink_to(system.program("ferry-check-config"))
+        (folder / "ferry-check-config").symlink_to(OLD / "ferry-check-config")
     (root / "preinst").write_text(system.run("git", "show", f"{COMMIT}:deploy/package/preinst"))
     passes = (
         lambda *words: subprocess.run(
@@ -46,10 +46,8 @@ def check():
         ).returncode
         == 0
     )
-    passes(root / "prerm", "upgrade", "0.3.0")  # if it fails, dpkg asks that of 0.3, which succeeds
-    if not passes(root / "preinst", "upgrade", "0.4.0"):
-        assert not CONTROL
-        return None
+    passes(root / "prerm", "upgrade", "0.4.0")  # if it fails, dpkg asks the older one
+    assert passes(root / "preinst", "upgrade", "0.5.0")
     restart(host, OLD)
     if not within(20, lambda: fleet.get(f"jobs/{job}")["state"] == "completed"):
         said, blocked = host.log_path.read_text().splitlines()[-1], fleet.lives_of("db")[-1].blocked

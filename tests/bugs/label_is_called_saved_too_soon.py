@@ -7,13 +7,13 @@ Its host has an agent of 0.4. With `control` the agent is new.
 from admitted_rig import CONTROL, all_hosts_heard, back_up, restore, state_of
 from fleet import Fleet, main, until, within
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 
 def check():
     fleet = Fleet(racks=1)
     if not CONTROL:
-        fleet.hosts["r0h0"].programs = PROGRAMS_OF_0_4
+        fleet.hosts["r0h0"].programs = OLD
     fleet.start()
     fleet.boot("db", "r0h0")
     back_up(fleet)

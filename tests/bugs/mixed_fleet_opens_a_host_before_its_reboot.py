@@ -8,7 +8,7 @@ Cause: `demands_word_after_boot` (jobs/commands.cc) means nothing to 0.4, and su
 from admitted_rig import CONTROL, all_hosts_heard
 from fleet import Fleet, main, sandbox, shell_script, until, within
 from promise_scenes import leader_of
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 ROOT = sandbox.ROOT
 PATCH = f"""
@@ -21,7 +21,7 @@ def check():
     fleet = Fleet(racks=1, controllers=3)
     for name, controller in fleet.controllers.items():
         controller.flags["patch-command"] = shell_script("patch", PATCH)
-        controller.programs = None if CONTROL or name == "c0" else PROGRAMS_OF_0_4
+        controller.programs = None if CONTROL or name == "c0" else OLD
     fleet.start()
     fleet.boot("web", "r0h1")
     upgraded = fleet.controllers["c0"]

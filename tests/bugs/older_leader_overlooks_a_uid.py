@@ -10,13 +10,13 @@ from fleet import until
 from libvirt_rig import domain_xml, run
 from tool_scenes import CONTROL, FORM, HandFleet
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 
 def check():
     fleet = HandFleet(racks=1, hosts_per_rack=1, controllers=3, real_vms=True)
     for controller in fleet.controllers.values():
-        controller.programs = None if CONTROL else PROGRAMS_OF_0_4
+        controller.programs = None if CONTROL else OLD
     fleet.start()
     request = {"id": "a", "host": "r0h0", "domain": domain_xml("a", 32, 1)}
     uid = "g-0"

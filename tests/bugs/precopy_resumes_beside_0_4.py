@@ -13,7 +13,7 @@ from tests.integration.rigs.agents import Agents
 
 def check():
     bed = Agents(hold=["half"], start=False)
-    (bed.a if "source" in sys.argv else bed.b).programs = previous_release.PROGRAMS_OF_0_4
+    (bed.a if "source" in sys.argv else bed.b).programs = previous_release.PROGRAMS
     bed.start_agents()
     move = bed.move(bed.boot(32, accesses_per_s=200), mode="HYBRID", bandwidth_mbit=40)
     move.wait("flowing")

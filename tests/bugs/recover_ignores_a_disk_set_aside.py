@@ -5,11 +5,11 @@ caught up, all lose power, and s1 and s2 lose their disks. With `control` all ar
 """
 
 import sys
-from pathlib import Path
 
 from fleet import main, until
 from store_scenes import hold_back_a_rejoin, lacking_at
 
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 from tests.integration.rigs.programs import ferry_store
 from tests.integration.rigs.store_cluster import StoreCluster
 from tests.lab import sandbox, system
@@ -19,14 +19,17 @@ def check():
     system.run("ip", "link", "set", "lo", "up")
     store = StoreCluster(sandbox.ROOT / "store", 3)
     if "control" not in sys.argv:
-        store.programs = dict.fromkeys(store.addresses, OLD[0])
+        store.programs = dict.fromkeys(store.addresses, OLD)
     store.start()
     store.wait_until_whole()
+    if "control" not in sys.argv:
+        store.restart_unchecked()
     store.write("s0")
     until(lambda: '"event":"voting"' in store.log("s0").read_text(), "s0 to know that it votes")
     store.programs = {}
     hold_back_a_rejoin(store, "s0", sandbox.ROOT / "never")
     store.kill()
+    assert "control" in sys.argv or (store.disk("s0") / "set-aside").exists()
     for name in ("s1", "s2"):
         store.set_disk(name, "empty")
     done = ferry_store("recover", "--others-are-gone", *store.flags("s0"), code=None)
@@ -44,5 +47,4 @@ def check():
         return f"recover exited 0, and the store lacks {len(lost)} of 20 confirmed writes that s0 has in set-aside/"
 
 
-OLD = [path.resolve() for path in Path("build/bench").glob("3884011*/build/release/bin")]
 main(check)

@@ -11,7 +11,7 @@ from fleet import main, until
 from promise_scenes import CONTROL
 from roll_scenes import PATCH, RolledFleet
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 from tests.lab import sandbox
 
 
@@ -23,7 +23,7 @@ def check():
     fleet.boot("web", "r0h1")
     roll = fleet.roll(soak_s=600)
     failed = fleet.outcome(roll, 60)["failures"][0]["host"]
-    fleet.controllers["c0"].programs = None if CONTROL else PROGRAMS_OF_0_4
+    fleet.controllers["c0"].programs = None if CONTROL else OLD
     fleet.elect()
     mended.touch()
     fleet.post(f"hosts/{failed}/retry")

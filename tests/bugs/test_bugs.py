@@ -52,8 +52,8 @@ def test_bug(line, mode, case):
         pytest.skip(reason)
     if case.get("root") and os.geteuid() != 0:
         pytest.skip("only root can set this scene")
-    if case.get("previous") and not previous_release.PROGRAMS_OF_0_4.exists():
-        pytest.skip("build the old releases: python3 -m tests.integration.rigs.previous_release")
+    if case.get("previous") and not previous_release.IS_BUILT:
+        pytest.skip(previous_release.NOT_BUILT)
     done = run(line, mode)
     print(done.stderr, done.stdout, sep="\n")
     # Python also exits with 1 if an import fails, but then prints nothing to standard output.

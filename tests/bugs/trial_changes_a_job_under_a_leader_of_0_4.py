@@ -13,14 +13,14 @@ import time
 from fleet import Fleet, main, until, within
 from promise_scenes import CONTROL, moves
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 from tests.lab.fleet import credentials
 from tests.lab.plan.topology import API_PORT
 
 
 def check():
     fleet = Fleet(racks_per_cell=1, controllers=3)
-    fleet.controllers["c0"].programs = None if CONTROL else PROGRAMS_OF_0_4
+    fleet.controllers["c0"].programs = None if CONTROL else OLD
     fleet.start()
     fleet.boot("east", "r0h0")
     fleet.boot("west", "r1h0")

@@ -13,12 +13,12 @@ from fleet import main, until, within
 from promise_scenes import CONTROL, events, must_ferry
 from roll_scenes import FORM, RolledFleet
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 
 def check():
     fleet = RolledFleet(racks_per_cell=1)
-    fleet.controllers["c0"].programs = None if FORM == "new" else PROGRAMS_OF_0_4
+    fleet.controllers["c0"].programs = None if FORM == "new" else OLD
     fleet.start()
     fleet.boot("web", "r0h1")
     pilot = fleet.roll(["r0"], soak_s=600)
@@ -33,7 +33,7 @@ def check():
     is_hold = lambda event: event.get("state") == "held" and other == "jobs/" + event["job"]
     until(lambda: any(map(is_hold, events(fleet))), "the hold", 30)
     fleet.post(other + "/change", not_before=1)
-    fleet.controllers["c0"].programs = PROGRAMS_OF_0_4 if CONTROL else None
+    fleet.controllers["c0"].programs = OLD if CONTROL else None
     assert not within(2, lambda: fleet.flashes[1:])
     fleet.elect()
     if within(10, lambda: fleet.flashes[1:]):

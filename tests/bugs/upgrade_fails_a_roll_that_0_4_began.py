@@ -9,18 +9,18 @@ from fleet import main, until
 from promise_scenes import CONTROL
 from roll_scenes import PATCH, RolledFleet
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 
 def check():
     roll_scenes.PATCH = PATCH.replace('echo "ferry: no reboot is pending"', "")
     fleet = RolledFleet(racks=1)
-    fleet.controllers["c0"].programs = PROGRAMS_OF_0_4
+    fleet.controllers["c0"].programs = OLD
     fleet.start()
     fleet.boot("web", "r0h1")
     roll = fleet.roll(soak_s=600, patch_deadline_s=8)
     until(lambda: fleet.get(roll)["canary"]["state"] == "soaking", "the soak", 60)
-    fleet.controllers["c0"].programs = PROGRAMS_OF_0_4 if CONTROL else None
+    fleet.controllers["c0"].programs = OLD if CONTROL else None
     fleet.elect()
     fleet.post(roll + "/change", soak_s=1)
     if fleet.outcome(roll, 40)["state"] != "completed":

@@ -15,11 +15,10 @@ from libvirt_rig import run
 from packaged import CONTROL, NEW, Rack
 from promise_scenes import must_ferry
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4 as OLD
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 
 def check():
-    packaged.OLD = OLD
     first, then = (NEW, OLD) if "back" in sys.argv else (OLD, NEW)
     fleet = Rack(then, first)
     destination = fleet.all[1]

@@ -11,12 +11,12 @@ from libvirt_rig import disk_xml, domain_xml, run, stamper
 from tests.lab.fleet.host import GUEST_RECORD_DIR
 from tool_scenes import CONTROL, HandFleet, say
 
-from tests.integration.rigs.previous_release import PROGRAMS_OF_0_4
+from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
 
 def check():
     fleet = HandFleet(racks=1, hosts_per_rack=3, real_vms=True)
-    fleet.hosts["r0h2"].programs = None if CONTROL else PROGRAMS_OF_0_4
+    fleet.hosts["r0h2"].programs = None if CONTROL else OLD
     fleet.start()
     (disk := GUEST_RECORD_DIR / "disk").write_bytes(stamper().ljust(1 << 20, b"\0"))
     request = {"id": "a", "domain": domain_xml("a", 32, 1, devices=disk_xml(disk))}

@@ -50,7 +50,7 @@ def make_bed(hold=(), hosts=3):
 def begin(bed, mode="POSTCOPY", named=None, **spec):
     vm = bed.boot(32, pattern="uniform", accesses_per_s=10)
     move = Move(bed, vm, bed.b, mode, **spec)
-    move.order(bed.a)  # the local socket of 0.3 takes no field that it doesn't know
+    move.order(bed.a)
     move.spec["forwarders"] = named or forwarders(bed)
     move.order(bed.b)
     return move
@@ -120,8 +120,8 @@ def test_a_precopy_sends_nothing_through_a_third_host_but_its_abort():
 
 @previous_release.needed
 @sandboxed
-def test_a_source_of_the_last_release_is_reached_past_a_third_host_of_that_release():
-    bed = make_bed(hold=["half"], hosts=4)
+def test_a_source_of_the_last_release_is_reached_through_a_third_host_of_that_release():
+    bed = make_bed(hold=["half"])
     named = forwarders(bed)
     for host in (bed.a, bed.c):
         replace(host, previous_release.PROGRAMS)
@@ -132,7 +132,7 @@ def test_a_source_of_the_last_release_is_reached_past_a_third_host_of_that_relea
     bed.fault("cut", move.path)
     bed.release()
     move.completes()
-    assert move.lines("switched", role="destination", forwarder=named[1]["host"])
+    assert move.lines("switched", role="destination", forwarder=bed.c.name)
 
 
 @previous_release.needed

@@ -197,7 +197,6 @@ def test_a_vm_that_would_not_get_its_huge_pages_is_refused_before_it_stops_or_st
     bed, a, b = with_pools(24, 10)
     huge = lambda mib: create(bed, mib, regions(mib, page_kib=2048), more=HUGE)
     large, small = huge(32), huge(16)
-    assert len(list(bed.a.run_dir.glob("guests/*/needs-0.4"))) == 2  # 0.3 repays no pool
     assert "it needs 32 MiB of 2 MiB pages" in refusal(bed, large, bed.b)
     assert "too few free huge pages" in huge(16)
 

@@ -94,7 +94,7 @@ def test_a_vm_that_is_given_back_after_that_has_shut_down(is_noticed_late):
 
 @previous_release.needed
 @with_linux
-def test_under_an_agent_of_the_previous_release_the_stop_counts_as_the_commit():
+def test_under_an_agent_of_the_previous_release_the_commit_decides_too():
     bed = LinuxAgents(hosts_per_rack=2)
     bed.virsh_shows(vm := bed.create_tiny())
     assert vm.virsh("autostart") == ""
@@ -112,9 +112,7 @@ def test_under_an_agent_of_the_previous_release_the_stop_counts_as_the_commit():
         system.freeze(agent := bed.a.process.pid)
     until(lambda: "State:\tT" in open(f"/proc/{qemu}/status").read(), "QEMU to be frozen")
     assert vm.virsh("destroy") == ""
-    assert vm.virsh("destroy", on=bed.b) == ""
-    assert not (bed.a.libvirt.definitions / f"{vm.name}.xml").exists()
-    os.kill(agent, signal.SIGCONT)
-    assert (outcome := move.outcome(bed.a))["result"] == "ABORTED", outcome
-    bed.virsh_shows(vm, "shut off")
     is_left_defined(bed, vm)
+    os.kill(agent, signal.SIGCONT)
+    assert move.outcome(bed.a)["cause"] == "GUEST_SHUT_DOWN" and not move.lines("committed")
+    ends_everywhere(bed, vm, move)

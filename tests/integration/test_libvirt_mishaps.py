@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.lab import sandbox, system
-from tests.integration.rigs.agents import PATIENCE_S, counter, until
+from tests.integration.rigs.agents import until
 from tests.integration.rigs.real_vms import LinuxAgents, with_linux
 from tests.integration.test_libvirt_handover import leased_vm, lessee_of, restart_libvirtd, retitled
 
@@ -65,17 +65,6 @@ def test_an_agent_that_cannot_refuse_a_definition_hands_over_and_keeps_it(aborts
     move.completes()
     kept = lambda: vm.virsh("dumpxml", "--inactive", on=bed.c if aborts else bed.a)
     until(lambda: "<title>new" in kept(), "the definition")
-
-
-@with_linux
-def test_an_agent_tells_what_a_vm_of_the_last_release_has_left_behind():
-    bed = LinuxAgents()
-    bed.virsh_shows(vm := bed.create_tiny())
-    (folder,) = bed.a.run_dir.glob(f"guests/{vm.name}*")
-    (folder / "left-behind").write_text("late.xml")
-    bed.move(vm).completes()
-    assert bed.feed.wait("change_left_behind", PATIENCE_S, vm=vm.name)["files"] == "late.xml"
-    assert counter(bed.a, "changes_left_behind") == 1
 
 
 @with_linux

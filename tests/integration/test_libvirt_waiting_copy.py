@@ -135,13 +135,12 @@ def test_a_bridge_that_libvirt_manages_knows_a_vm_only_while_that_runs_there():
 
 @previous_release.needed
 @with_linux
-def test_a_vm_of_the_previous_release_gets_its_lease_once_its_source_has_ended():
+def test_a_vm_of_the_previous_release_takes_its_lease_along():
     ours = os.path.dirname(system.program("ferry-agent"))
     os.environ["FERRY_BIN"] = str(previous_release.PROGRAMS)
     bed = LinuxAgents()
     use_lock_managers(bed)
     bed.virsh_shows(vm := bed.create_tiny(disk=(disk := bootable(STORAGE / "disk"))))
-    assert vm.virsh("suspend") == vm.virsh("resume") == ""  # that release starts it without one
     assert lessee_of(disk, bed) is bed.a
     os.environ["FERRY_BIN"] = ours
     bed.heal(bed.fault("crash", bed.b.name))

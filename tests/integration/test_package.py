@@ -3,10 +3,11 @@
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from tests.integration.rigs import previous_release
+from bench.ferry import COMMIT_OF_0_3, PREVIOUS_COMMIT
 from tests.integration.rigs.programs import BIN, ROOT, ferry
 
 pytestmark = pytest.mark.xdist_group("package")  # they share one build of it
@@ -60,12 +61,7 @@ def install_keys(fleet, files):
 
 def test_an_upgrade_replaces_nothing_that_could_not_start_again(tree, tmp_path):
     (package,) = tree.parent.glob("*.deb")
-    unpack = lambda: run(
-        *f"unshare --map-root-user dpkg --root {tmp_path} --log /dev/null --unpack".split(),
-        "--force-depends,script-chrootless,bad-path",
-        package,
-    )
-    (tmp_path / "var/lib/dpkg").mkdir(parents=True)
+    unpack = lambda: unpack_in(tmp_path, package)
     assert unpack().returncode == 0
     files, agent = tmp_path / "etc/ferry", tmp_path / "usr/bin/ferry-agent"
     agent.write_text("the old program")
@@ -102,47 +98,81 @@ def test_an_upgrade_replaces_nothing_that_could_not_start_again(tree, tmp_path):
     assert run(agent, "--version").returncode == 0
 
 
-def test_going_back_is_refused_while_a_guest_needs_this_release(tree, tmp_path):
-    old, root = tmp_path / "old/DEBIAN", tmp_path / "root"
-    old.mkdir(parents=True)
-    fields = "Package: ferry", "Version: 0.3.0", "Architecture: all", "Maintainer: -"
-    (old / "control").write_text("\n".join([*fields, "Description: -", ""]))
-    for script in ("preinst", "prerm"):
-        shown = run("git", "-C", ROOT, "show", f"{previous_release.COMMIT}:deploy/package/{script}")
-        if shown.returncode != 0:
-            pytest.skip("it needs the previous release's scripts")
-        (old / script).write_text(shown.stdout)
-        (old / script).chmod(0o755)
-    run("dpkg-deb", "--build", old.parent, check=True)
-    unpack = lambda package: run(
+def unpack_in(root, package):
+    (root / "var/lib/dpkg").mkdir(parents=True, exist_ok=True)
+    return run(
         *f"unshare --map-root-user dpkg --root {root} --log /dev/null --unpack".split(),
         "--force-depends,script-chrootless,bad-path",
         package,
     )
-    (root / "var/lib/dpkg").mkdir(parents=True)
-    assert unpack(*tree.parent.glob("*.deb")).returncode == 0
+
+
+def scripts_of(commit, version, folder):
+    """A package that has only that commit's scripts."""
+    (control := folder / version / "DEBIAN").mkdir(parents=True)
+    fields = "Package: ferry", f"Version: {version}", "Architecture: all", "Maintainer: -"
+    (control / "control").write_text("\n".join([*fields, "Description: -", ""]))
+    for script in ("preinst", "prerm"):
+        shown = run("git", "-C", ROOT, "show", f"{commit}:deploy/package/{script}")
+        if shown.returncode != 0:
+            pytest.skip("it needs an earlier release's scripts")
+        (control / script).write_text(shown.stdout)
+        (control / script).chmod(0o755)
+    shutil.copy(shutil.which("true"), control / "ferry-check-config")
+    run("dpkg-deb", "--build", control.parent, check=True)
+    return folder / f"{version}.deb"
+
+
+def test_going_back_is_refused_beyond_the_previous_release(tree, tmp_path):
+    root = tmp_path / "root"
+    assert unpack_in(root, *tree.parent.glob("*.deb")).returncode == 0
     status = root / "var/lib/dpkg/status"  # to configure it would add users to this machine
     status.write_text(status.read_text().replace("ok unpacked", "ok installed"))
-    (guest := root / "run/ferry/guests/db.1").mkdir(parents=True)
-    (guest / "needs-0.4").write_text("its memory is in several parts\n")
+    (guests := root / "run/ferry/guests").mkdir(parents=True)
+    (root / "run/ferry/format").write_text("3\n")
+    too_old = scripts_of(COMMIT_OF_0_3, "0.3.0", tmp_path)
+
+    for names in ([], ["db.1"]):
+        for name in names:
+            (guests / name).mkdir()
+        done = unpack_in(root, too_old)
+        assert done.returncode != 0 and "Go back to 0.4 at most" in done.stderr
+        assert (root / "usr/bin/ferry-agent").exists()
+        assert (root / "run/ferry/format").read_text() == "3\n"
+        assert [guest.name for guest in guests.iterdir()] == names
+    assert unpack_in(root, scripts_of(PREVIOUS_COMMIT, "0.4.0", tmp_path)).returncode == 0
+
+
+def test_an_upgrade_is_refused_while_a_vm_has_a_ferry_qemu_of_0_3(tree, tmp_path):
+    (package,) = tree.parent.glob("*.deb")
+    root = tmp_path / "root"
+    assert unpack_in(root, package).returncode == 0
+    (root / "usr/bin/ferry-agent").write_text("the old program")
+    (root / "run/ferry").mkdir(parents=True)
     (root / "run/ferry/format").write_text("3\n")
 
-    done = unpack(tmp_path / "old.deb")
-    assert done.returncode != 0 and "db.1: its memory is in several parts" in done.stderr
-    assert (root / "usr/bin/ferry-agent").exists()
-    assert (root / "run/ferry/format").read_text() == "3\n"
-    (guest / "needs-0.4").unlink()
-    guest.rmdir()
+    # The script reads the programs of other processes, which only their own user namespace may.
+    def upgrade_beside(**versions):
+        lines = []
+        for name, version in versions.items():
+            program, folder = tmp_path / name, root / f"run/ferry/guests/{name}@g1.2"
+            text = f"ferry-qemu {version}\0".encode()  # as --version has it
+            program.write_bytes(Path(shutil.which("cat")).read_bytes() + text)
+            program.chmod(0o755)
+            folder.mkdir(parents=True, exist_ok=True)
+            lines += [
+                f"mkfifo {program}.in; {program} {program}.in & echo $! >{folder}/pid",
+                f"exec {{held}}>{program}.in; rm {program} {program}.in",  # an upgrade replaced it
+            ]
+        dpkg = f"dpkg --root {root} --log /dev/null --force-depends,script-chrootless,bad-path"
+        script = "\n".join([*lines, f"{dpkg} --unpack {package}"])
+        return run("unshare", "--map-root-user", "bash", "-c", script)
 
-    (settings := root / "etc/ferry/controller.toml").parent.mkdir(parents=True, exist_ok=True)
-    for line in ("events-kept = 100_000", 'unmovable-command = "true"', "store = ["):
-        settings.write_text(f'listen = "10.0.0.1:7700" # ours\n{line}\n')
-        done = unpack(tmp_path / "old.deb")
-        assert done.returncode != 0 and f"controller.toml:2:{line}" in done.stderr
-        assert not list(guest.parent.iterdir())
-    settings.write_text('events-kept = 100000\nstore = ["a:1", "b:1"]\n')
-    guest.mkdir()
-    assert unpack(tmp_path / "old.deb").returncode == 0
+    done = upgrade_beside(db="0.3.0", web="0.4.0")
+    assert done.returncode != 0 and "work with: db\nMove them" in done.stderr, done.stderr
+    assert (root / "usr/bin/ferry-agent").read_text() == "the old program"
+    assert upgrade_beside(web="0.4.0").returncode == 0  # db's process has ended
+    assert run(root / "usr/bin/ferry-agent", "--version").returncode == 0
 
 
 def test_only_ferry_qemu_needs_libvirt(tree):

@@ -13,6 +13,8 @@ from tests.lab import sandbox, system
 
 pytestmark = pytest.mark.parallel
 
+OLD = previous_release.PROGRAMS
+
 # Three members of 0.2 (1594943) at these addresses took the keys k0 to k19, enough other writes for
 # a snapshot, and k20 to k39. The history was dropped, a backup was made, and all lost power.
 STORE_OF_0_2 = Path(__file__).with_name("store_of_0_2.tar.xz")
@@ -86,8 +88,7 @@ def test_a_member_keeps_a_store_that_the_working_majority_never_met(tmp_path):
 
 
 @previous_release.needed
-@previous_release.each
-def test_members_go_back_and_forth_between_this_release_and_the_previous(tmp_path, old):
+def test_members_go_back_and_forth_between_this_release_and_the_previous(tmp_path):
     with working_cluster(tmp_path) as store:
 
         def restart(programs, *names):
@@ -100,23 +101,22 @@ def test_members_go_back_and_forth_between_this_release_and_the_previous(tmp_pat
         store.confirm_right_after_a_snapshot()
         store.kill()
         store.set_disk("s0", "empty")
-        for programs in (old, BIN):
+        for programs in (OLD, BIN):
             restart(programs)
             store.check_whole()
         with store.under_load():
-            for programs in (old, BIN):
+            for programs in (OLD, BIN):
                 for name in store.addresses:
                     restart(programs, name)
         store.check_whole()
 
 
 @previous_release.needed
-@previous_release.each
-def test_each_release_restores_the_others_backup_and_disk(tmp_path, old):
+def test_each_release_restores_the_others_backup_and_disk(tmp_path):
     with working_cluster(tmp_path, 1) as store:
         backup, flags = tmp_path / "backup.db", store.flags("s0")
         for source in (["--from", backup], []):
-            for programs in (old, BIN):
+            for programs in (OLD, BIN):
                 store.write("s0", 5)
                 running = store.programs.get("s0", BIN) / "ferry-store"
                 ferry_store("backup", backup, *flags, program=running)

@@ -1,5 +1,6 @@
 """This release beside the one before it, in mid-job, as the deployment guide promises."""
 
+import base64
 import itertools
 import os
 import queue
@@ -7,14 +8,19 @@ import time
 
 import pytest
 
+from tests.bugs import fleet as scenes
 from tests.lab import sandbox, system
+from tests.lab.background import BackgroundWork
 from tests.lab.fleet.deployment import Deployment
 from tests.lab.plan.scenario import Fleet
 from tests.integration.rigs import previous_release, rolling
 from tests.integration.rigs.agents import Agents, sandboxed, until
 from tests.integration.rigs.programs import BIN
+from tests.integration.rigs.store_cluster import encoded
 
 pytestmark = pytest.mark.parallel
+
+OLD = previous_release.PROGRAMS
 
 
 def replace(machine, programs):
@@ -41,8 +47,8 @@ def fleet_in_mid_job(programs):
     return fleet
 
 
-def check_mixed_fleet(old):
-    fleet = fleet_in_mid_job(old)
+def check_mixed_fleet():
+    fleet = fleet_in_mid_job(OLD)
     first, second = fleet.hosts.values()
     controller = fleet.controllers["c0"]
     generations = itertools.count(2)
@@ -68,21 +74,20 @@ def check_mixed_fleet(old):
     replace(controller, BIN)  # a new leader reads an old one's store, and leads both kinds of agent
     goes_there_and_back()
     for machine in (second, controller):
-        replace(machine, old)
+        replace(machine, OLD)
     goes_there_and_back()
 
 
 @previous_release.needed
-@previous_release.each
-def test_a_fleet_is_upgraded_in_mid_job_and_taken_back(old):
-    sandbox.run(lambda: check_mixed_fleet(old))
+def test_a_fleet_is_upgraded_in_mid_job_and_taken_back():
+    sandbox.run(check_mixed_fleet)
 
 
-def check_mixed_roll(old):
+def check_mixed_roll():
     runs, end = sandbox.ROOT / "runs", sandbox.ROOT / "end"
     first_fails = f"test $(wc -l <{runs}) != 1 || exit 1"
     patch = f"echo $1 $FERRY_JOB >>{runs}; {first_fails}; {rolling.wait_for(end)}"
-    os.environ["FERRY_BIN"] = str(old)
+    os.environ["FERRY_BIN"] = str(OLD)
     fleet = rolling.Fleet(flags={"patch-command": rolling.script("patch", patch)}, guests=1)
     controller, cordoned = fleet.controllers["c0"], fleet.c.name
 
@@ -94,7 +99,7 @@ def check_mixed_roll(old):
     fleet.api.insist("POST", f"/v1/hosts/{cordoned}/cordon", {"reason": "a fan"})
     fleet.submit({"kind": "rolling", "hosts": ["all"], "soak_s": 0, "max_hosts_down": 1})
     failed = fleet.await_stop()["failures"][0]["host"]
-    for programs in (BIN, old, BIN):
+    for programs in (BIN, OLD, BIN):
         lead_with(programs)
         assert fleet.host(failed)["state"] == fleet.host(cordoned)["state"] == "cordoned"
         assert fleet.await_job(bool)["halted"]
@@ -103,7 +108,7 @@ def check_mixed_roll(old):
     fleet.api.insist("POST", fleet.job_path + "/resume", {})
     later_runs = lambda: runs.read_text().splitlines()[1:]
     until(lambda: f"{failed} {fleet.job_id}" in later_runs(), "the second attempt")
-    lead_with(old)
+    lead_with(OLD)
     assert fleet.host(failed)["state"] == "patching"
     end.touch()
     fleet.ends("completed")
@@ -112,15 +117,14 @@ def check_mixed_roll(old):
 
 
 @previous_release.needed
-@previous_release.each
-def test_leaders_of_both_releases_take_turns_in_a_roll_and_open_no_closed_host(old):
-    sandbox.run(lambda: check_mixed_roll(old))
+def test_leaders_of_both_releases_take_turns_in_a_roll_and_open_no_closed_host():
+    sandbox.run(check_mixed_roll)
 
 
-def check_upgrade_in_mid_roll(old):
+def check_upgrade_in_mid_roll():
     runs, end = sandbox.ROOT / "runs", sandbox.ROOT / "end"
     patch = f"echo $1 >>{runs}; test $(wc -l <{runs}) = 1 || {rolling.wait_for(end)}"
-    os.environ["FERRY_BIN"] = str(old)
+    os.environ["FERRY_BIN"] = str(OLD)
     fleet = rolling.Fleet(flags={"patch-command": rolling.script("patch", patch)}, guests=1)
     controller = fleet.controllers["c0"]
     guests = lambda: {vm["uid"]: (vm["state"], vm["labels"]) for vm in fleet.api.items("/v1/vms")}
@@ -144,9 +148,8 @@ def check_upgrade_in_mid_roll(old):
 
 
 @previous_release.needed
-@previous_release.each
-def test_every_program_is_upgraded_while_a_host_is_patched(old):
-    sandbox.run(lambda: check_upgrade_in_mid_roll(old))
+def test_every_program_is_upgraded_while_a_host_is_patched():
+    sandbox.run(check_upgrade_in_mid_roll)
 
 
 @sandboxed
@@ -169,7 +172,7 @@ def test_an_agent_leaves_alone_the_guests_of_a_version_with_other_formats():
 
 @previous_release.needed
 @sandboxed
-def test_a_limit_on_a_racks_hosts_is_kept_or_refused_beside_the_last_release():
+def test_a_limit_on_a_racks_hosts_is_accepted_and_kept_beside_the_last_release():
     fails_beside_another = f"flock -n {sandbox.ROOT / 'lock'} sleep 0.3"
     flags = {"patch-command": rolling.script("patch", fails_beside_another)}
     fleet = rolling.Fleet(flags=flags, guests=0, controllers=3)
@@ -180,19 +183,41 @@ def test_a_limit_on_a_racks_hosts_is_kept_or_refused_beside_the_last_release():
     change = fleet.job_path + "/change"
     *first, last = fleet.controllers.values()
     for controller in first:
-        replace(controller, previous_release.PROGRAMS)
+        replace(controller, OLD)
 
-    def is_refused(method, path, body):
-        fleet.api._preferred = last
-        status, answer = fleet.api.call(method, path, body)
-        return status == 409 and "runs 0.3" in answer["error"]
+    def answer_of(controller, path, body):
+        fleet.api._preferred = controller
+        status, answer = fleet.api.call("POST", path, body)
+        return status not in (None, 503) and (status, answer)
 
-    for key in ("max_hosts_down_per_rack", "whole_handover_ms"):
-        until(lambda: is_refused("POST", "/v1/jobs", roll | {key: 1}), f"a refusal of {key}")
-    until(lambda: is_refused("POST", change, {"max_hosts_down_per_rack": 1}), "a refusal")
-    start = {"id": "db", "uid": "g0", "memory_mib": 16}
-    until(lambda: is_refused("POST", "/v1/vms", start), "a refusal of uid")
+    # Each release takes the other's heartbeat for one that has these features.
+    for controller in (first[0], last):
+        limit = {"max_hosts_down_per_rack": 1}
+        assert until(lambda: answer_of(controller, change, limit), "an answer")[0] == 200
+        start = {"id": "db", "uid": "g0", "memory_mib": 16}
+        status, answer = until(lambda: answer_of(controller, "/v1/vms", start), "an answer")
+        assert status >= 400 and "every controller" not in answer["error"], answer
 
-    replace(last, previous_release.PROGRAMS)
+    replace(last, OLD)
     fleet.api.insist("POST", change, {"not_before": 0})
     fleet.ends("completed")
+
+
+@sandboxed
+def test_a_request_is_refused_while_any_controller_lacks_its_feature():
+    fleet = scenes.Fleet(racks=1, flags={"patch-command": "true"})
+    fleet.start()
+    stands_aside = b"\xf0\x1f\x01"  # a Heartbeat that says nothing else
+    key, value = encoded("ferry/election/controllers/c9"), base64.b64encode(stands_aside).decode()
+    beats = BackgroundWork()
+    beats.every(0.1, lambda: fleet.etcd("kv/put", key=key, value=value))
+
+    def is_refused(path, body):
+        status, answer = fleet.call("POST", path, body)
+        return status == 409 and "c9 is too old for it" in answer["error"]
+
+    start = {"id": "db", "uid": "g0", "memory_mib": 16}
+    until(lambda: is_refused("/v1/vms", start), "a refusal of uid")
+    roll = {"kind": "rolling", "hosts": ["all"], "dry_run": True}
+    until(lambda: is_refused("/v1/jobs", roll), "a refusal of a roll with no level")
+    assert not fleet.get("vms")["items"]

@@ -163,16 +163,12 @@ def test_a_busy_linux_vm_runs_on_after_a_whole_handover() -> None:
 
 @previous_release.needed
 @sandboxed
-def test_a_guest_moves_to_and_from_the_last_release_by_post_copy() -> None:
+def test_a_guest_moves_to_and_from_the_last_release_whole() -> None:
     bed = Agents()
     replace(bed.b, previous_release.PROGRAMS)
     system.wait_until(lambda: bed._answers(bed.b), "the old agent")
     vm = bed.boot(64)
     for destination in (bed.b, bed.a):
-        move = Move(bed, vm, destination, "HYBRID")
-        for host in (move.source, destination):
-            move.spec.pop("whole_handover_ms", None)
-            move.spec |= LIMIT if host is bed.a else {}
-            move.order(host)
+        move = bed.move(vm, to=destination, mode="HYBRID", **LIMIT)
         move.completes()
-        assert not move.wait("started").get("whole")
+        assert move.wait("started")["whole"]

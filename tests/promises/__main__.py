@@ -79,7 +79,7 @@ def verdict(options):
         return tampering.try_all([load(path) for path in options.tamper])
     if "real_vms" in options.extras:
         image.build()  # which needs the network
-    if "mixed" in options.extras and not (previous_release.PROGRAMS / "ferry-agent").exists():
+    if "mixed" in options.extras and not previous_release.IS_BUILT:
         ferry.build(previous_release.COMMIT)
     return report([sandbox.run(run, options)], options.all)
 
@@ -112,8 +112,7 @@ parser.add_argument(
     "--all", action="store_true", help="print every breach, and not only the first of each kind"
 )
 options = parser.parse_args()
-if {"mixed", "policies"} <= set(options.extras):
-    parser.error("mixed and policies don't go together, since the previous release refuses those")
+
 try:
     sys.exit(verdict(options))
 except Exception:

@@ -501,7 +501,7 @@ def outlasts_a_lost_store(h, write, hosts, end):
     if not losses or any(h.all_records_lost(host, write["asked"], end) for host in hosts):
         return False
     is_saved = write["via"] != "cli" and not write["answer"].get("only_in_store")
-    if is_saved and "mixed" not in h.fleet["extras"]:  # 0.3 answers before its host has it
+    if is_saved:
         return True
     return any(start < calm["began"] and calm["ended"] < losses[0] for calm in h.entries["calm"])
 

@@ -27,7 +27,7 @@ class HandoverWindow {
   bool has_closed(Time now) const { return now >= end_; }
 
   // As SourceRecord::handover_allowed holds it for the next agent of this boot: the second of the
-  // steady clock in which it closes, or kEndless. An agent of 0.3 takes either for "allowed".
+  // steady clock in which it closes, or kEndless.
   uint32_t to_record() const {
     if (end_ == Time::max()) return kEndless;
     return std::max(static_cast<uint32_t>(to_seconds(end_.time_since_epoch())), kEndless + 1);

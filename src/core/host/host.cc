@@ -2,6 +2,7 @@
 #include "core/host/host.h"
 
 #include "wire/census.h"
+#include "wire/features.h"
 
 namespace ferry::host {
 namespace {
@@ -54,14 +55,6 @@ void Host::obey(const wire::Orders& orders) {
   for (const auto& order : orders.remove()) remove(order);
   for (const auto& order : orders.create()) create(order);
   for (const auto& order : orders.verify()) verify(order);
-  for (const auto& order : orders.migrate()) {
-    const wire::MigrationSpec& spec = order.spec();
-    const auto found = guests_.find({VmId(spec.vm().vm()), Generation(spec.generation())});
-    if (!orders.has_standing() && spec.mode() == wire::HYBRID && found != guests_.end() &&
-        found->second->condition().foreign_ram()) {
-      term_of_release_3_ = orders.term();
-    }
-  }
   for (const auto& order : orders.migrate()) migrate(order, orders.leaders_date());
   for (const auto& route : orders.routes()) {
     const auto found = migrations_.find(MigrationId(route.migration()));
@@ -129,12 +122,7 @@ wire::Report Host::report() {
   for (const auto& [id, outcome] : outcomes_.unacknowledged()) *report.add_outcomes() = outcome;
   past_.note_guests(guests_, report.incarnation());
   past_.add_to(report);
-  report.set_restarts_vms(true);
-  const auto is_foreign = [](const auto& image) { return image.condition().foreign_ram(); };
-  if (term_of_release_3_ != 0 && term_of_release_3_ == report.highest_term() &&
-      std::ranges::any_of(report.guests(), is_foreign)) {
-    report.mutable_hypervisor()->set_no_hybrid(wire::kOnlyPostcopy);
-  }
+  wire::announce_features(report);
   note_shared_cpus();
   add_nodes(report);
   offered_domains_.limit(report);

@@ -109,9 +109,6 @@ class Host {
   Nodes nodes_ = machine_.read_nodes();
   Outcomes outcomes_;
   Past past_{machine_};
-  // The last term whose leader ordered a hybrid move of a VM that was enrolled as it ran. That one
-  // is of 0.3, and heeds only what the whole host says.
-  uint64_t term_of_release_3_ = 0;
   Switchboard switchboard_;
   OfferedDomains offered_domains_;
   std::map<Guest::Key, GuestPtr> guests_;

@@ -184,7 +184,7 @@ Result<Seating> seat_arrival(const std::string& offer, const Nodes& nodes,
   wire::Repinning repinning;
   *repinning.mutable_to() = nodes.topology;
   *repinning.mutable_from() = wire::read_topology(document);
-  if (repinning.from().empty()) *repinning.mutable_from() = nodes.topology;  // as from 0.3
+  if (repinning.from().empty()) *repinning.mutable_from() = nodes.topology;  // it named none
   for (const NodeCpus& node : nodes.topology) {
     for (const uint32_t cpu : node.cpus()) {
       if (!nodes.pinnable.contains(cpu)) repinning.add_reserved(cpu);

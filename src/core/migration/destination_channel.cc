@@ -262,8 +262,7 @@ void Destination::on_reconciled(uint64_t bytes) {
 
 // In a crowd, these handshakes would compete with the pages that blocked guests are waiting for.
 void Destination::open_bulk_lanes(Agreed& agreed, Time now) {
-  // A guest that is whole on its source gets only the urgent lane of a third host. With no others,
-  // not even a source of 0.3, which knows nothing of forwarders, copies it or hands it over.
+  // A guest that is whole on its source gets only the urgent lane of a third host.
   if (path().is_forwarded() && !pulls_final_pages()) return;
   if (agreed.puts_off_lanes && !pulls_final_pages()) return;
   const transport::Window& window = puller_.window();

@@ -118,8 +118,7 @@ struct DestinationRecord : Record {
   StoredBytes<wire::kProofBytes> secret;
   // The source commits only after we have acted on its Proceed.
   uint32_t may_be_committed : 31;
-  // Every page is held since the commit, and the guest's state is in the control block. An agent of
-  // 0.3 reads this as a part of the field above, which is set whenever this is.
+  // Every page is held since the commit, and the guest's state is in the control block.
   uint32_t arrived_whole : 1;
   std::atomic<uint32_t> seen_running;  // the source may not free its image before this
   uint32_t bandwidth_mbit;             // the operator's cap, which starts as the spec's

@@ -102,10 +102,6 @@ std::optional<migration::SourcePhase> ControlBlock::read_source_phase(int fd) {
   return copy.outbound.phase.load();
 }
 
-bool ControlBlock::is_offered(int fd) {
-  return read_source_phase(fd) == migration::SourcePhase::kOffered;
-}
-
 ControlBlock::Arrival ControlBlock::judge_arrival(int fd) {
   using enum migration::DestinationPhase;
   Header copy{};

@@ -10,8 +10,7 @@ namespace ferry::memory {
 // guest.proto has the rules.
 //
 // The end mark says that a stopped guest is being ended, and must not be started anywhere. Its
-// image has not changed. It includes the sticky bit, which keeps an agent of 0.3 from committing
-// too.
+// image has not changed.
 constexpr mode_t kEndMark = S_ISVTX | S_IXUSR;
 
 inline bool set_run_mark(int image_fd) { return ::fchmod(image_fd, S_ISVTX | 0600) == 0; }

@@ -85,8 +85,6 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   bool draws_on_pools() const { return wire::pooled_pages(spec().regions()) > 0; }
   Result<> place();
   void tell_of_huge_pages(const std::string& failure);
-  Result<> mark_if_new() const;
-  bool is_unstarted_vm() const;
 
   // enrolled_guest.cc: a domain that was enrolled as it ran.
   const memory::ForeignRam* foreign_ram() const;  // null for any other guest
@@ -116,8 +114,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   bool will_attach_ = false;         // attach_without_answer() is due
   bool reserved_ = false;            // its image has all of its memory, or is being given it
   int fatal_signal_ = 0;             // of its last process, if known
-  std::optional<bool> is_marked_unstarted_;
-  bool truncated_ = false;  // it truncated its image, and has been killed
+  bool truncated_ = false;           // it truncated its image, and has been killed
   Time revived_at_;
   bool has_had_last_process_ = false;
 };

@@ -1,6 +1,5 @@
 #include "programs/agent/guest_link.h"
 
-#include "programs/agent/qemu_query.h"
 #include "wire/guest_state.h"
 #include "wire/packet.h"
 #include "wire/vm.h"
@@ -18,7 +17,7 @@ void take_state_file(wire::GuestStatus& status, const std::vector<Fd>& fds) {
   state ? status.set_state(std::move(*state)) : status.set_refusal(state.error());
 }
 
-// Whether this is what a ferry-qemu of 0.3 answers to Describe.
+// Such an offer names only the CPU that was asked for, so no destination could check its own.
 bool lacks_real_cpu(const wire::GuestStatus& status) {
   return !status.has_machine() && status.has_bridges() && status.state().starts_with("<domain");
 }
@@ -181,28 +180,8 @@ void GuestLink::receive(const Socket& socket) {
   if (received == wire::Transfer::kWouldBlock) return;
   take_state_file(status, fds);
   if (fds.size() > kUserfault) pass_on_userfault(std::move(fds[kUserfault]));
-  if (!lacks_real_cpu(status)) return take(socket, received, std::move(status));
-  runtime_.host.post(
-      [self = shared_from_this(), socket, status] { self->add_real_cpu(socket, status); });
-}
-
-// A VM keeps its ferry-qemu through an upgrade, and that of 0.3 offers only the CPU that was asked
-// for. So ours looks up the one that the VM got. Without that there is no offer.
-void GuestLink::add_real_cpu(const Socket& socket, const wire::GuestStatus& offer) {
-  std::vector<std::string> arguments = runtime_.options.qemu_command("describe-cpu");
-  arguments.insert(arguments.end(), {"--vm", wire::name_of(block_->outbound().spec().vm())});
-  const auto finish = [self = shared_from_this(), socket, offer](const Result<std::string>& cpu) {
-    wire::GuestStatus status = offer;
-    if (cpu && cpu->ends_with("</source-facts>")) {
-      status.set_state(offer.state() + *cpu);
-    } else {
-      const std::string why = cpu ? cpu->substr(0, cpu->find('\n')) : cpu.error();
-      status.set_refusal("its CPU can't be looked up: " + why);
-    }
-    self->runtime_.urgent.post(
-        [self, socket, status] { self->take(socket, wire::Transfer::kDone, status); });
-  };
-  query_qemu(runtime_, std::move(arguments), finish);
+  if (lacks_real_cpu(status)) status.set_refusal("its ferry-qemu is too old: restart the VM");
+  take(socket, received, std::move(status));
 }
 
 void GuestLink::take(const Socket& socket, const Result<wire::Transfer>& received,

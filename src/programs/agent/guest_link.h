@@ -53,7 +53,6 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
 
   void receive(const Socket& socket);
   void pass_on_userfault(Fd descriptor);
-  void add_real_cpu(const Socket& socket, const wire::GuestStatus& offer);
   void take(const Socket& socket, const Result<wire::Transfer>& received, wire::GuestStatus status);
   void reply_later(Replies replies);
 

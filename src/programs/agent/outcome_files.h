@@ -7,7 +7,7 @@
 
 namespace ferry::agent {
 
-// An empty folder among the outcomes. An agent of 0.3 or 0.4 removes it, and lets the guests in
+// An empty folder among the outcomes. An agent of 0.4.0 removes it, and lets the guests in
 // the file `past` go out of date.
 constexpr std::string_view kSignOfKeptPast = "past-is-kept";
 

@@ -104,13 +104,7 @@ Result<Comparison> compare_members(const StoreSettings& settings,
     if (!reported.running()) continue;
     members.push_back(*std::ranges::find(settings.members, reported.name(), &Server::name));
   }
-  Result<Comparison> found = compare_members(settings, std::move(members));
-  if (!found) return found;
-  for (const MemberStatus& reported : statuses) {
-    for (const auto& other : reported.differs_from())
-      found->differing[reported.name()].insert(other);
-  }
-  return found;
+  return compare_members(settings, std::move(members));
 }
 
 }  // namespace ferry::store_member

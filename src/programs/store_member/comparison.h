@@ -21,7 +21,7 @@ struct Comparison {
 // release differ, but a fault in memory or in etcd can. Neither load nor delay can pass for a
 // difference. Fails only if etcdctl is missing.
 Result<Comparison> compare_members(const StoreSettings& settings, std::vector<Server> members);
-// The same for those of these that run, with the differences that members of 0.3 report themselves.
+// The same for those of these that run.
 Result<Comparison> compare_members(const StoreSettings& settings,
                                    const std::vector<MemberStatus>& statuses);
 

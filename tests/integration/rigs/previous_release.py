@@ -1,7 +1,10 @@
-"""The programs of releases 0.3 and 0.4. Running this module builds them."""
+"""The programs of the release before this one. Running this module builds them.
 
-import platform
-from concurrent.futures import ThreadPoolExecutor
+FERRY_PREVIOUS_BIN names a folder that has them already.
+"""
+
+import os
+from pathlib import Path
 
 import pytest
 
@@ -9,20 +12,12 @@ from bench import ferry
 from tests.lab import system
 
 COMMIT = ferry.PREVIOUS_COMMIT
-PROGRAMS = system.REPOSITORY / "build/bench" / COMMIT / "build/release/bin"
-COMMIT_OF_0_4 = "202b616"
-PROGRAMS_OF_0_4 = system.REPOSITORY / "build/bench" / COMMIT_OF_0_4 / "build/release/bin"
+_BUILT_HERE = system.REPOSITORY / "build/bench" / COMMIT / "build/release/bin"
+PROGRAMS = Path(os.environ.get("FERRY_PREVIOUS_BIN", _BUILT_HERE))
+IS_BUILT = (PROGRAMS / "ferry-agent").exists()
+NOT_BUILT = "the previous release is not built: python3 -m tests.integration.rigs.previous_release"
 
-needed = pytest.mark.skipif(
-    not (PROGRAMS / "ferry-agent").exists(),
-    reason="the previous release is not built: python3 -m tests.integration.rigs.previous_release",
-)
+needed = pytest.mark.skipif(not IS_BUILT, reason=NOT_BUILT)
 
-each = pytest.mark.parametrize("old", [PROGRAMS, PROGRAMS_OF_0_4], ids=["0.3", "0.4"])
-
-if __name__ == "__main__" and COMMIT:
-    if platform.freedesktop_os_release().get("VERSION_CODENAME") == "bookworm":
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(ferry.build, [COMMIT, COMMIT_OF_0_4]))
-    else:
-        print("SKIPPED the previous release, which builds only on Debian 12")
+if __name__ == "__main__" and PROGRAMS == _BUILT_HERE:
+    ferry.build(COMMIT)

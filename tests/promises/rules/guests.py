@@ -193,11 +193,7 @@ def is_only_in_a_backup(h, first, view):
         went_unnoted = any(
             there(life, cut["began"] - 0.2, cut["began"] - 0.2)
             and maybe_there(life, cut["began"], cut["landed"])
-            and (
-                "mixed" in h.fleet["extras"]
-                or not (was_resident(life, cut["began"]) or was_told())
-                or is_off
-            )
+            and (not (was_resident(life, cut["began"]) or was_told()) or is_off)
             for cut in cuts
         )
         return went_unnoted or h.all_records_lost(life["host"], life["last_seen"], view.answered)
@@ -334,7 +330,7 @@ def a_label_is_kept(h):
 
 @rule(95, beyond_the_store=True)
 def a_label_outlasts_the_store(h):
-    for uid, view in [] if "mixed" in h.fleet["extras"] else every_view(h, "vm"):
+    for uid, view in every_view(h, "vm"):
         name, call = h.name_of[uid], last_done(h.calls["label", uid], view.asked)
         if not call or view.item["state"] != "running" or h.deletion_asked(name, view.answered):
             continue

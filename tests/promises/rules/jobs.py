@@ -292,7 +292,7 @@ def a_job_that_lost_a_guest_has_not_completed(h):
 
 @rule(152)
 def a_jobs_end_is_announced_once(h):
-    if h.end < math.inf or "mixed" in h.fleet["extras"]:
+    if h.end < math.inf:
         return
     announced = collections.defaultdict(list)
     for event in h.all_events():
@@ -312,7 +312,7 @@ def a_jobs_end_is_announced_once(h):
 
 @rule(152)
 def a_job_shows_only_the_mode_that_it_named(h):
-    for job, view in [] if "mixed" in h.fleet["extras"] else every_view(h, "job"):
+    for job, view in every_view(h, "job"):
         for call in each(h, h.submissions[h.first_request(job).get("bandwidth_mbit")][:1]):
             if view.item["request"].get("mode") != call["value"].get("mode"):
                 yield "a job shows another mode than it named", f"{job} {h.told(view)}"
@@ -343,11 +343,7 @@ def a_jobs_report_has_every_move(h):
         job, listed = call["subject"], {
             vm["uid"]: vm["in_job"] for vm in call["answer"]["items"] if "in_job" in vm
         }
-        if (
-            "mixed" in h.fleet["extras"]
-            or not h.views["job"].get(job)
-            or h.submitted(job) < h.start
-        ):
+        if not h.views["job"].get(job) or h.submitted(job) < h.start:
             continue
         moves = [move for move in h.moves_of(job) if move["state"] == "completed"]
         for uid in {move["vm_uid"] for move in moves} | set(listed):

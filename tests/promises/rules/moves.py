@@ -65,13 +65,9 @@ def a_moves_end_is_true_and_final(h):
 @rule(144)
 def a_failed_move_has_a_listed_cause(h):
     listed = re.findall(r"`(\w+)`", (REPOSITORY / "docs/reference/causes.md").read_text())
-    for id, move in [] if "mixed" in h.fleet["extras"] else h.moves.items():
+    for id, move in h.moves.items():
         if move["state"] in ("aborted", "lost") and h.counted() and move.get("cause") not in listed:
             yield "a failed move has no listed cause", f"{id} of {move['vm']} is {move['state']} with {move.get('cause')}: {move.get('reason')}"
-
-
-def has_an_old_end(h, hosts, start, end):
-    return any(h.may_be_old(host, start, end) for host in hosts)
 
 
 @rule(145, beyond_the_store=True)
@@ -80,8 +76,8 @@ def no_guest_is_committed_into_a_cut(h):
     for source, destination in h.handovers():
         hosts = source["host"], destination["host"]
         stop, start = source["runs"][-1][1], destination["runs"][0][0]
-        if stop is None or has_an_old_end(h, hosts, destination["created"], start):
-            continue  # P2 judges the first
+        if stop is None:
+            continue  # P2 judges that
         for cut in each(h, h.partings(*hosts)):
             example = f"{source['vm']} from {hosts[0]} to {hosts[1]} at {h.at(stop)}"
             if cut["landed"] < stop and start < cut["healing"]:
@@ -116,7 +112,7 @@ def a_split_guest_goes_round_a_cut(h):
     for detour in h.entries["detour"] if "defaults" in h.fleet["extras"] else []:
         start, end = detour["began"], detour["ended"]
         cut = next(cut for cut in h.partings(*detour["hosts"]) if cut["ended"] > start)
-        if "mixed" in h.fleet["extras"] or not h.is_only_fault(cut, start, end):
+        if not h.is_only_fault(cut, start, end):
             continue
         if h.counted() and not detour["arrived"]:
             yield "a split guest's pages did not go round a cut between its two hosts", f"{detour['vm']} between {detour['hosts']} from {h.at(start)}"
@@ -144,7 +140,7 @@ def a_guest_leaves_a_pair_that_cannot_connect(h):
         last_seen = max(view.asked for view in h.views["migration"][id])
         end = min(move.get("ended_at", last_seen), start + DEAD_PAIR_S)
         for cut in h.partings(move["source"], move["destination"]):
-            if "mixed" in h.fleet["extras"] or not cut["landed"] < start < end < cut["healing"]:
+            if not cut["landed"] < start < end < cut["healing"]:
                 continue
             is_calm = h.is_only_fault(cut, start, end) and not h.control_troubled(start, end)
             if is_calm and h.counted() and end == start + DEAD_PAIR_S:

@@ -349,7 +349,5 @@ def few_hosts_of_a_rack_are_down(h):
 def a_patch_command_knows_its_job(h):
     for job, request, runs in rolls_of_this_store(h):
         for run in runs:
-            if any(h.may_be_old(one, run["began"] - 5, run["began"]) for one in h.rest["events"]):
-                continue
             if h.counted() and run["given"] != [job, request.get("patch_level", "")]:
                 yield "a patch command was given the wrong job or level", f"{job} gave {run['given']} for {run['host']} at {h.at(run['began'])}"

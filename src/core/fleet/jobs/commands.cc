@@ -18,6 +18,7 @@
 #include "core/fleet/model/node_room.h"
 #include "core/fleet/observe/observer.h"
 #include "core/fleet/status/job_views.h"
+#include "wire/features.h"
 #include "wire/machine.h"
 #include "wire/regions.h"
 
@@ -207,8 +208,8 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
   if (!wire::selects(selector, labelled(*host.report))) return "does not match " + selector;
   const Result<> fits = can_run(*host.report, spec);
   if (!fits) return "can't run it: " + fits.error();
-  if (spec.restarted_as() > 0 && !host.report->restarts_vms()) {
-    return "has an agent of 0.3 or 0.4.0: upgrade it, or delete the VM first";
+  if (spec.restarted_as() > 0 && !wire::has_feature(*host.report, wire::Feature::kRestartsByUid)) {
+    return "has an agent that can't start a VM again: upgrade it, or delete the VM first";
   }
   return "";
 }

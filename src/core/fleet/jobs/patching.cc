@@ -159,10 +159,10 @@ void patch_in_this_boot(Model& model, const Host& host) {
   transition(model, host, Turn::kRebootedUnasked);
 }
 
-// Release 0.3 has no kNoRebootIsPending. It takes a run to need no reboot if the host shows the
-// level as the run ends, unless it has marked that boot as doomed. A roll that 0.3 began keeps that
-// rule, since its command may print nothing. Other rolls set the mark only for a leader of 0.3.
-void judge_run_as_release_3(Model& model, const Job& job, const Host& host) {
+// A stored roll may not demand kNoRebootIsPending, since its command may print nothing. There a run
+// needs no reboot if the host shows the level as the run ends, unless that boot is marked as
+// doomed.
+void judge_silent_run(Model& model, const Job& job, const Host& host) {
   const Attempt::Visit& visit = host.visit();
   const uint64_t boot = host.report->incarnation();
   const std::string& wanted = job.request().patch_level();
@@ -170,7 +170,7 @@ void judge_run_as_release_3(Model& model, const Job& job, const Host& host) {
   const bool has_level = host.report->patch_level() == wanted;
   const bool has_run = visit.run == Run::kRan && host.status->as_of >= visit.ran_at;
   const bool is_retried = visit.run == Run::kNotAsked && has_failed(host);
-  if (has_run && has_level && !job.record->demands_word()) {
+  if (has_run && has_level) {
     model.edit(host).attempt.visit.run = Run::kSettled;
   } else if (has_run || (is_retried && has_level)) {
     model.edit(host).doomed_boot = boot;
@@ -239,7 +239,7 @@ void advance_patching(Model& model, const Job& job, const Host& host, uint32_t d
     return patch_in_this_boot(model, host);
   }
   if (is_to_run_again(job, host)) return run_again(model, host);
-  if (has_command) judge_run_as_release_3(model, job, host);
+  if (has_command && !job.record->demands_word()) judge_silent_run(model, job, host);
   const std::string& wanted = job.request().patch_level();
   // With no reboot, the level at its agent's start may be older than its file.
   const bool goes_by_file = step == Run::kSettled && report.has_level_in_file();

@@ -71,7 +71,7 @@ wire::Reason why_not_ready(const Migration& migration) {
 }
 
 // Reserving memory is the one step whose time follows the size of a guest, and no report tells how
-// far it has got. An agent of 0.3 doesn't name the step either.
+// far it has got. A destination that has yet to connect may not have named the step.
 bool may_be_reserving(const Model& model, const Migration& migration) {
   const wire::MigrationReport* report = migration.progress->destination;
   if (report == nullptr || report->stuck_for_ms() > 0 ||

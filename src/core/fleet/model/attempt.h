@@ -163,7 +163,7 @@ struct HostIntent {
   // When it last began a patch or a soak. It only rises, so a record with less has gone back.
   double turned_at = 0;
   std::optional<std::string> untried_level;  // see has_untried_patch() in jobs/guard.h
-  std::optional<uint64_t> doomed_boot;       // see judge_run_as_release_3() in jobs/patching.cc
+  std::optional<uint64_t> doomed_boot;       // see judge_silent_run() in jobs/patching.cc
 };
 
 }  // namespace ferry::fleet

@@ -35,7 +35,7 @@ Attempt::Stage stage_of_failure_in(const Record& record) {
   return row == std::end(kTrials) ? Attempt::kPatching : row->first;
 }
 
-// A leader of 0.3 keeps this mark through a later failure, but counts that one.
+// A record may keep this mark through a later failure, which is then counted.
 Blame blame_in(const Record& record) {
   const bool is_blameless =
       record.has_blameless_attempt() && record.blameless_attempt() == record.times_failed();
@@ -64,7 +64,7 @@ Holds holds_in(const Record& record) {
 
 void write_holds(const Holds& holds, const Attempt& attempt, Record& record) {
   const Hold& failed = holds[Hold::kFailure];
-  // A leader of 0.3 would never open a host that is cordoned while it is patched again.
+  // Meanwhile `cordoned` stands only for an operator: see holds_in().
   const bool is_patched_again = attempt.stage == Attempt::kLatching ||
                                 attempt.stage == Attempt::kPatching ||
                                 attempt.stage == Attempt::kChecking;

@@ -1,5 +1,5 @@
-// A host's holds and attempt are stored in the fields of 0.3, and nothing else reads those. Leaders
-// of both releases take turns during an upgrade, and one of 0.3 copies any field that it does not
+// How a host's holds and attempt are stored. Nothing else reads those fields of its record. Leaders
+// of two releases take turns during an upgrade, and the older copies any field that it does not
 // know without keeping it true. So a second form of the same facts could not be trusted.
 #pragma once
 

@@ -284,14 +284,17 @@ TEST_F(Spreading, ARollKeepsToItsLimitInEachRack) {
   EXPECT_GT(most_in_all, 1);
 }
 
-TEST(HostsDownInARack, TheShareThatRelease3ReadsIsWithinTheLimit) {
+TEST(HostsDownInARack, TheShareIsReadAlsoInTheFormThatRelease4Stores) {
   Rig rig(2, 2, 2048);
   rig.reboots_safe_hosts = false;
   rig.submit(kRollAll + std::string("max_hosts_down: 3 max_hosts_down_per_rack: 1"));
   records::Job stored = rig.store.at("job/job").job();
-  EXPECT_EQ(stored.max_hosts_down(), 1);
   EXPECT_EQ(share_of_hosts_down(stored), 3);
-  stored.mutable_view()->mutable_request()->set_max_hosts_down(1);  // a change under 0.3
+  stored.set_max_hosts_down(1);
+  stored.mutable_wider_share()->set_hosts(3);
+  stored.mutable_wider_share()->set_of_ceiling(3);
+  EXPECT_EQ(share_of_hosts_down(stored), 3);
+  stored.mutable_view()->mutable_request()->set_max_hosts_down(1);
   EXPECT_EQ(share_of_hosts_down(stored), 1);
   rig.command("change_job { job: 'job' change { max_hosts_down_per_rack: 0 } }");
   EXPECT_EQ(rig.store.at("job/job").job().max_hosts_down(), 3);

@@ -15,15 +15,9 @@ constexpr uint32_t kMostRepeats = 3;
 // An earlier report may be from between two of the run's reboots.
 bool has_reported_since_run(const Host& host) { return host.status->as_of >= host.visit().ran_at; }
 
-// Its file has changed, but an agent of 0.3 does not say to what.
-bool hides_new_level(const wire::Report& report) {
-  return report.level_has_changed() && !report.has_level_in_file();
-}
-
 bool may_yet_show_level(const Model& model, const Job& job, const Host& host) {
   if (host.shows_level(job.request().patch_level())) return false;
-  return is_to_adopt_level(host) || hides_new_level(*host.report) ||
-         model.awake() - host.watch.run_ended_at < kTimeToReadLevel;
+  return is_to_adopt_level(host) || model.awake() - host.watch.run_ended_at < kTimeToReadLevel;
 }
 
 }  // namespace
@@ -57,9 +51,7 @@ std::string why_patch_has_not_ended(const Model& model, const Job& job, const Ho
         "must print '{}')",
         kNoRebootIsPending);
   }
-  return host.visit().run == Run::kSettled && hides_new_level(*host.report)
-             ? "its agent is of 0.3, and shows a new level only once it is restarted"
-             : "";
+  return "";
 }
 
 bool is_to_adopt_level(const Host& host) {

@@ -183,16 +183,6 @@ TEST_F(PatchEnd, AReportFromBetweenTwoRebootsFailsNoHost) {
   EXPECT_TRUE(opens_after_another_run());
 }
 
-TEST_F(PatchEnd, AnAgentOfRelease3IsWaitedForUntilItRestarts) {
-  host.self.set_level_has_changed(true);
-  end_run(/*prints_word=*/true);
-  EXPECT_FALSE(opens());
-  EXPECT_THAT(rig.job().reason(), HasSubstr("only once it is restarted"));
-  host.self.clear_level_has_changed();
-  restart_agent();
-  EXPECT_TRUE(opens());
-}
-
 TEST_F(PatchEnd, ARollThatRelease4BeganNeedsNoWordAfterABoot) {
   take_over_from_release_4();
   restart_agent();

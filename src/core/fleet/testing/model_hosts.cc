@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "wire/features.h"
 #include "wire/receipt.h"
 #include "wire/vm.h"
 
@@ -233,7 +234,7 @@ void ModelHosts::step() {
 
 wire::Report ModelHosts::report(const Host& host) const {
   wire::Report report = host.self;
-  report.set_restarts_vms(report.has_census());
+  if (report.has_census()) wire::announce_features(report);
   if (host.tells_past) *report.mutable_past() = host.past;
   for (const auto& [vm, image] : host.images) {
     *report.add_guests() = image.guest;

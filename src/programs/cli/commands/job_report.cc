@@ -77,11 +77,6 @@ Exit show_job_report(Client& client, const Json& given) {
   };
   const std::string selector = text(given, "selector");
   const boost::json::array list = list_by(selector);
-  for (const Json& item : list) {
-    if (!field(item, "in_job").is_null()) continue;
-    throw CommandError{Exit::kFailed, "the leader of cell " + text(item, "cell") +
-                                          " can make no report until it is upgraded from 0.3"};
-  }
   std::vector<Row> rows{of_hosts ? Row{"HOST", "RACK", "RESULT", "LEVEL_BEFORE", "LEVEL_NOW",
                                        "CANARY", "LABELS", "FAILURE"}
                                  : Row{"VM", "STATE", "MOVES", "FAILED_MOVES", "STALL_S", "FROM",

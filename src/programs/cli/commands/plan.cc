@@ -138,7 +138,6 @@ Exit print_inventory(Client& client, const Json& given) {
   inventory["vms"] =
       list("/v1/vms", {"id", "host", "state", "memory_mib", "priority", "anti_affinity", "labels",
                        "host_selector", "unmovable", "machine"});
-  // A controller of 0.3 serves neither its settings nor its rules.
   const Json status = client.api().get("/v1/status");
   if (const auto* settings = field(status, "settings").if_object()) {
     inventory.insert(settings->begin(), settings->end());

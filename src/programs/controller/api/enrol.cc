@@ -214,8 +214,6 @@ void enrol_domains(const CallPtr& call) {
   if (!call->may_change(Role::kAdmin)) return;
   auto request = parse_enrol_request(call->request.body);
   if (!request) return call->refuse(400, request.error());
-  // A leader of 0.3 lists no domains.
-  if (refuses_new_key(*call, "enrolments")) return;
   std::make_shared<Enrolment>(call, std::move(*request))->start();
 }
 

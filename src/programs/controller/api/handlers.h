@@ -1,6 +1,7 @@
 #pragma once
 
 #include "programs/controller/api/call.h"
+#include "wire/features.h"
 
 // They serve the operations of docs/reference/openapi.yaml. The router has checked the token, the
 // id in the path and the parameters.
@@ -37,10 +38,9 @@ void recall_job(const CallPtr& call, const std::string& job, const std::vector<A
 void submit_job(const CallPtr& call);
 
 // jobs.cc
-// An older leader would ignore a key that is new since its release. So while any controller runs
-// that release or an earlier one, this refuses the call and returns true.
-enum class NewSince { kRelease3, kRelease4 };
-bool refuses_new_key(Call& call, std::string_view key, NewSince since = NewSince::kRelease3);
+// A leader that lacks the feature would ignore the key. So while any controller lacks it, this
+// refuses the call and returns true.
+bool refuses_new_key(Call& call, std::string_view key, wire::Feature feature);
 // Asks each command's cell only whether it would refuse that as late. The answer is such a refusal,
 // or is empty.
 void try_fences(const CallPtr& call, std::vector<Question> trials, OnAnswer on_answer);

@@ -153,27 +153,27 @@ std::string cursor_of(const api::Job& job) {
 
 }  // namespace
 
-bool refuses_new_key(Call& call, std::string_view key, NewSince since) {
+bool refuses_new_key(Call& call, std::string_view key, wire::Feature feature) {
   const auto leadership = call.parts.services.election.leadership();
   for (const auto& [name, heartbeat] : leadership->heartbeats) {
-    const bool is_of_4 = since == NewSince::kRelease3;
-    if (is_of_4 ? heartbeat.is_after_release_3() : heartbeat.is_after_release_4()) continue;
-    call.refuse(409, fmt::format("'{}' needs {} on every controller, and {} runs {}", key,
-                                 is_of_4 ? "0.4" : "an upgrade from 0.4.0", name,
-                                 heartbeat.is_after_release_3() ? "0.4.0" : "0.3"));
+    if (wire::has_feature(heartbeat, feature)) continue;
+    call.refuse(
+        409, fmt::format("'{}' needs an upgrade of every controller, and {} is too old for it", key,
+                         name));
     return true;
   }
   return false;
 }
 
 void try_fences(const CallPtr& call, std::vector<Question> trials, OnAnswer on_answer) {
-  // A leader of 0.4.0 would carry a trial out.
+  // A leader that lacks the feature would carry a trial out.
   const auto leadership = call->parts.services.election.leadership();
   std::erase_if(trials, [&](const Question& trial) {
     const auto cell = leadership->cells.find(CellId(trial.cell()));
     if (cell == leadership->cells.end()) return true;
     const auto leader = leadership->heartbeats.find(cell->second.controller);
-    return leader == leadership->heartbeats.end() || !leader->second.is_after_release_4();
+    return leader == leadership->heartbeats.end() ||
+           !wire::has_feature(leader->second, wire::Feature::kTrialFences);
   });
   for (Question& trial : trials) {
     trial.clear_audit();
@@ -256,10 +256,6 @@ void change_job(const CallPtr& call) {
         (change->has_not_before() || change->has_not_after())) {
       return call->refuse(422, window.error());
     }
-    const bool bears_on_racks =
-        change->has_max_hosts_down_per_rack() ||
-        (change->has_max_hosts_down() && job.request().max_hosts_down_per_rack() > 0);
-    if (bears_on_racks && refuses_new_key(*call, "max_hosts_down_per_rack")) return;
     std::map<std::string, api::Job> parts;
     for (const Answer& answer : found) {
       if (!answer.jobs().empty()) parts[answer.cell()] = answer.jobs(0);

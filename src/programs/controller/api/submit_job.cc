@@ -62,18 +62,14 @@ class Submission : public std::enable_shared_from_this<Submission> {
     return std::bind_front(step, shared_from_this());
   }
 
-  // A leader of 0.3 never hands a guest over whole, so it does as a 0 asks.
   bool refuses_new_keys() const {
     const api::JobRequest& request = whole_.request();
     // An older leader would open a host as its command exits, though a reboot may be to come.
     const bool patches_with_no_level = request.kind() == api::JobRequest::rolling &&
                                        request.patch_level().empty() &&
                                        call_->parts.services.patch_command.exists();
-    return (patches_with_no_level &&
-            refuses_new_key(*call_, "a roll with no patch_level", NewSince::kRelease4)) ||
-           (request.max_hosts_down_per_rack() > 0 &&
-            refuses_new_key(*call_, "max_hosts_down_per_rack")) ||
-           (request.whole_handover_ms() > 0 && refuses_new_key(*call_, "whole_handover_ms"));
+    return patches_with_no_level &&
+           refuses_new_key(*call_, "a roll with no patch_level", wire::Feature::kRollsWithoutLevel);
   }
 
   bool is_ours(const std::vector<api::Job>& parts) const {

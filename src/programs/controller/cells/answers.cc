@@ -227,11 +227,7 @@ bool is_unavailable(const Answer& answer) {
   return answer.has_error() && answer.error().code() == api::Reply::Error::unavailable;
 }
 
-bool is_overtaken(const Answer& answer) {
-  // A leader of version 0.3 sends only its sentence.
-  return answer.error().overtaken() ||
-         answer.error().message().starts_with("a later request may have overtaken");
-}
+bool is_overtaken(const Answer& answer) { return answer.error().overtaken(); }
 
 bool has_subject(const Answer& answer) {
   return answer.hosts_size() + answer.vms_size() + answer.migrations_size() > 0 ||

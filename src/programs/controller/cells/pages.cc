@@ -53,7 +53,7 @@ std::string end_of_page(const std::vector<Answer>& samples, const Question::List
   return std::string(*last);
 }
 
-// A leader of 0.3 ignores `up_to`, so the items beyond it must not be counted.
+// An item beyond `up_to` is not on this page, so it must not be counted.
 bool is_page_full(const std::vector<Answer>& answers, const Question::List& page) {
   if (page.up_to().empty()) return true;
   size_t items = 0;

@@ -57,7 +57,7 @@ TEST(Pages, HaveNoEndIfTheSamplesAreTooFew) {
   EXPECT_TRUE(is_page_full({}, page));
 }
 
-// One cell has lost items since its sample, and has more beyond "c". The other is led by 0.3.
+// One cell has lost items since its sample, and has more beyond "c". The other lists too much.
 TEST(Pages, AreNotFilledByItemsBeyondTheirEnd) {
   Question::List page;
   page.set_limit(3);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/store/keys.h"
+#include "wire/features.h"
 
 namespace ferry::controller {
 namespace {
@@ -98,9 +99,9 @@ std::vector<CellId> Roster::cells_to_claim(const std::string& controller) const 
   auto cells = cells_of_the_living();
   std::erase_if(cells,
                 [&](const auto& one) { return members_.at(one.first).heartbeat.stands_aside(); });
-  // All must pick the same controller, and one of 0.4 knows nothing of this.
+  // All must pick the same controller.
   const bool all_know = std::ranges::all_of(cells, [&](const auto& one) {
-    return members_.at(one.first).heartbeat.is_after_release_4();
+    return wire::has_feature(members_.at(one.first).heartbeat, wire::Feature::kLastResortLeaders);
   });
   std::vector<CellId> ours;
   for (const auto& [cell, entry] : cells_) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "io/store/keys.h"
+#include "wire/features.h"
 
 namespace ferry::controller {
 namespace {
@@ -22,7 +23,7 @@ class RosterTest : public testing::Test {
 
   void lack_hosts(const std::string& controller, bool lacks) {
     Heartbeat heartbeat;
-    heartbeat.set_is_after_release_4(true);
+    wire::announce_features(heartbeat);
     heartbeat.set_lacked_hosts(lacks);
     (*heartbeat.mutable_highest_terms())["a"] = 0;
     put(store::keys::kControllers + controller, heartbeat);

@@ -29,7 +29,7 @@ std::string without_full_check(const std::string& xml) {
 
 Result<> check_same_cpu(const std::string& offered, const std::string& got) {
   const pugi::xml_document before = parse_xml(offered);
-  if (!before.select_node(kFullCheck)) return {};  // an agent of 0.3 does not say what the VM has
+  if (!before.select_node(kFullCheck)) return {};  // the offer does not say what the VM has
   const pugi::xml_document after = parse_xml(got);
   std::vector<std::string> reasons;
   for (const auto& [policy, word] :

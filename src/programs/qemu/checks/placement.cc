@@ -11,16 +11,14 @@ namespace ferry::qemu {
 
 Result<wire::Placement> read_placement(const std::filesystem::path& folder, const std::string& xml,
                                        const std::filesystem::path& meminfo) {
-  wire::Placement placement;  // an agent of 0.3 writes none
+  wire::Placement placement;
   placement.ParseFromString(read_file(folder / kPlacementFile).value_or(""));
   const pugi::xml_document document = parse_xml(xml);
   const auto regions = wire::read_regions(document.child("domain"));
   if (!regions) return fail(regions.error());
   if (!std::ranges::equal(wire::list_for_spec(*regions), placement.regions(),
                           google::protobuf::util::MessageDifferencer::Equals)) {
-    return fail(
-        "its NUMA nodes, DIMMs or huge pages are not those that Ferry has recorded, and a "
-        "controller of 0.3 records none");
+    return fail("its NUMA nodes, DIMMs or huge pages are not those that Ferry has recorded");
   }
   if (document.select_node("domain/memoryBacking/hugepages[not(page)]") &&
       read_file(meminfo).value_or("").find("Hugepagesize:    1048576") != std::string::npos) {

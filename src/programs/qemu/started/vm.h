@@ -111,7 +111,6 @@ class Vm final : public Driver {
   // vm_watch.cc
   void forget_run();
   void on_event(const Json& event);
-  bool withdraw() const;
   Result<Duration> conclude();
   void ping();
 
@@ -152,8 +151,7 @@ class Vm final : public Driver {
   bool is_qemu_10_ = false;
   std::atomic<bool> is_under_sanlock_ = false;
   bool would_lose_lease_version_ = false;
-  bool has_panicked_ = false;          // and has not run or been reset since
-  bool agent_heeds_end_mark_ = false;  // by its last Stop
+  bool has_panicked_ = false;  // and has not run or been reset since
   uint64_t resets_ = 0;
   Duration rebooted_at_{};  // Unix time
   Time powers_off_by_;      // if it heeds its power button

@@ -95,8 +95,7 @@ Result<> Vm::track(const wire::GuestCommand::Track& command) {
   return done;
 }
 
-Result<Fd> Vm::stop(const wire::GuestCommand::Stop& command) {
-  agent_heeds_end_mark_ = command.heeds_end_mark();
+Result<Fd> Vm::stop(const wire::GuestCommand::Stop& /*command*/) {
   std::ignore = qmp_.read_events();
   const Result<bool> due = admit(Command::kStop);
   if (!due) return fail(due.error());

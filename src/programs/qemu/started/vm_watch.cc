@@ -89,7 +89,7 @@ void Vm::forget_run() {
 Result<Duration> Vm::tend() {
   if (state_ == State::kShutDown) return fail("the VM has shut down");
   if (!qmp_.read_events()) return conclude();
-  if (is_handed_over(state_) && is_asked_to_end(qemu_.pid()) && withdraw()) {
+  if (is_handed_over(state_) && is_asked_to_end(qemu_.pid()) && withdraw_from_move()) {
     // As by `virsh destroy`. QEMU still reads none of libvirt's commands, so it can only end.
     qemu_.thaw();
     std::ignore = qemu_.set_hearing(Request::kListenToUs);
@@ -115,16 +115,11 @@ Result<Duration> Vm::tend() {
   return ram_->sample_accesses() || ram_->restore_huge_mappings() ? kBusyInterval : kIdleInterval;
 }
 
-bool Vm::withdraw() const {
-  return (agent_heeds_end_mark_ || !memory::ControlBlock::is_offered(guest::kControlBlockFd)) &&
-         withdraw_from_move();
-}
-
 // Once QEMU has ended: fails with the reason. The VM is SHUT_DOWN only if that was asked for.
 Result<Duration> Vm::conclude() {
   record_.on_stop(unix_time());
   const bool is_at_home = state_ == State::kRunning || state_ == State::kStopped;
-  const bool is_ours = is_at_home || (is_handed_over(state_) && withdraw());
+  const bool is_ours = is_at_home || (is_handed_over(state_) && withdraw_from_move());
   Ending known{shutdown_cause_, ending_ ? "" : qemu_.explain_end(), may_lack_disks_,
                libvirts_pids_};
   if (is_at_home && follow_revert(known)) return kBusyInterval;

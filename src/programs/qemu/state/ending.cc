@@ -107,8 +107,7 @@ Successor find_successor(const Ending& ending,
   return Successor::kNone;
 }
 
-// The second look decides. The first keeps the mark from a move that has committed, which an agent
-// of 0.3 would take for a run.
+// The second look decides. The first keeps the mark from a move that has committed.
 bool withdraw_from_move() {
   const auto is_ours = [] { return !memory::ControlBlock::may_have_left(guest::kControlBlockFd); };
   return is_ours() && memory::set_end_mark(guest::kImageFd) && is_ours();

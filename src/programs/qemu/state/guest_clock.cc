@@ -50,7 +50,7 @@ CarriedClock GuestClock::pack(Moment now) const {
 void GuestClock::unpack(const CarriedClock& carried, Duration offered_at, Moment now) {
   // A message seems to have taken its true time, and as much again as this host's clock is ahead of
   // the source's. So the VM is never put ahead, and loses the trip of the quickest. The offer is
-  // slow and old, so it counts only under an agent of 0.3, which measures no lead.
+  // slow and old, so it counts only if the agent has measured no lead.
   const Duration lead =
       std::min(lead_.value_or(start_.date - offered_at), now.date - Duration(carried.saved_at()));
   const Duration sources_date = now.date - lead;
