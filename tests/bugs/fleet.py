@@ -20,7 +20,7 @@ from pathlib import Path
 sys.path.insert(0, os.getcwd())
 sys.dont_write_bytecode = True
 
-from tests.lab import sandbox, system
+from tests.lab import evidence, sandbox, system
 from tests.lab.check import guest_record
 from tests.lab.fleet import credentials
 from tests.lab.fleet.deployment import Deployment
@@ -178,8 +178,14 @@ def in_background(task, *arguments):
 
 def main(check, **sandbox_options):
     """`check` returns a line that describes the fault, or None."""
+
+    def check_and_keep():
+        if fault := check():
+            evidence.keep(sandbox.ROOT)
+        return fault
+
     try:
-        fault = sandbox.run(check, **sandbox_options)
+        fault = sandbox.run(check_and_keep, **sandbox_options)
     except Exception:
         traceback.print_exc()
         sys.exit(2)

@@ -4,6 +4,7 @@ One that has faults runs in both modes. With 16 cores or more, a scenario is ski
 memory. A smaller machine runs those that fit in 8 minutes, or in FERRY_SCENARIO_MINUTES.
 """
 
+import json
 import math
 import os
 import subprocess
@@ -21,6 +22,7 @@ from tests.lab.__main__ import DEMO, DEMOS
 from tests.lab.linux import image
 from tests.lab.plan import Plan, placement
 from tests.integration.rigs import known_issues
+from tests.suite import costs
 
 CORES = len(os.sched_getaffinity(0))
 ROOMY = CORES >= 16
@@ -71,6 +73,7 @@ class Entry:
         self.options += ["--report", self.report]
         self.plan = Plan.load(path)
         self.outcome = Future()  # the finished process, or the reason that it was not started
+        self.span = None  # its process, and when that began and ended
         self.stolen_share = self.began_s = self.took_s = 0
         processes = len(self.plan.guests) + len(self.plan.topology.hosts)
         real_vms = sum(guest.is_linux for guest in self.plan.guests.values())
@@ -88,6 +91,11 @@ class Entry:
         self.is_large = BUDGET_S == math.inf and data_gib > 4.5
         self.head_start_s = 2 * data_gib if ROOMY else 0
         self.guessed_s = 20 + faults_s + data_gib * max(2, 12 / self.cores)
+
+    def violations(self):
+        """For the start of a failure's message, which is all that the suite's last lines show."""
+        report = json.loads(self.report.exists() and self.report.read_text() or "{}")
+        return f"seed {self.plan.scenario.seed}: {'; '.join(report.get('violations', []))}\n"
 
     def rank(self):
         """With no limit on time the largest start first, so that the small ones fill the gaps.
@@ -140,7 +148,11 @@ class Scheduler:
         command = [sys.executable, "-m", "tests.lab", "run", entry.path, *entry.options]
         stolen_before, wanted_before = known_issues.processor_ticks()
         entry.began_s = time.monotonic() - self._began
-        done = subprocess.run(command, cwd=system.REPOSITORY, capture_output=True, text=True)
+        pipes, began = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}, time.time()
+        with subprocess.Popen(command, cwd=system.REPOSITORY, text=True, **pipes) as lab:
+            printed = lab.communicate()
+        done = subprocess.CompletedProcess(command, lab.returncode, *printed)
+        entry.span = lab.pid, began, time.time()
         entry.took_s = time.monotonic() - self._began - entry.began_s
         stolen, wanted = known_issues.processor_ticks()
         entry.stolen_share = (stolen - stolen_before) / max(wanted - wanted_before, 1)
@@ -158,11 +170,12 @@ def scheduler(request):
 
 
 @pytest.mark.parametrize("run", list(runs()))
-def test_scenario(scheduler, run, capsys):
+def test_scenario(scheduler, run, capsys, request):
     entry = scheduler.entries[run]
     outcome = entry.outcome.result()
     if isinstance(outcome, str):
         pytest.skip(f"{run[0].name} {outcome}; run it with ./dev lab run")
+    costs.note_own_process(request.node, *entry.span)
     with capsys.disabled():
         print(
             f"\n{run[0].stem} {run[1] or ''}: {entry.took_s:.0f} s from {entry.began_s:.0f} s,",
@@ -172,4 +185,4 @@ def test_scenario(scheduler, run, capsys):
     known_issues.expect_failure_if_only_slow_on_stolen_cores(
         entry.report, outcome.stderr, entry.stolen_share
     )
-    assert outcome.returncode == 0, outcome.stderr + outcome.stdout
+    assert outcome.returncode == 0, entry.violations() + outcome.stderr + outcome.stdout

@@ -15,7 +15,7 @@ import sys
 import traceback
 from pathlib import Path
 
-from tests.lab import system
+from tests.lab import evidence, system
 from tests.lab.errors import LabError
 
 ROOT = Path("/run/lab")  # short, since the path of a Unix socket has room for 107 bytes
@@ -114,6 +114,14 @@ def _keep(function, answers, kinds, foremost):
     os.waitpid(init, 0)
 
 
+def _work(function):
+    try:
+        return function()
+    except BaseException:
+        evidence.keep(ROOT)
+        raise
+
+
 def _be_init(function, answers):
     system.syscall("mount", None, b"/", None, _MS_REC_PRIVATE, None)
     system.mount("proc", "/proc")
@@ -122,6 +130,6 @@ def _be_init(function, answers):
     os.environ["FERRY_STORE_MEMORY"] = "/run"  # what a killed member leaves ends with the sandbox
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    worker = _fork(lambda: _answer(answers, function(), None), answers)
+    worker = _fork(lambda: _answer(answers, _work(function), None), answers)
     while os.wait()[0] != worker:
         pass
