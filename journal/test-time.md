@@ -255,3 +255,14 @@ That run had two failures, both mended in `2d74e8e`: the fuzzer `forwarding` did
 *2027-01-09* CI refused `28729a6` for [one reproducer](bugs/suite-members-databases-differ.md). Runs under load then found [a unit test](bugs/suite-record-on-a-disk-adds-waits.md) and [a browser's test](bugs/suite-dashboards-job-ends-too-soon.md) that could fail too.
 test_package.py's fixture also failed twice at a load average of over 150, once by its limit of 120 s for building the package. That build took about 80 s at a load of 130.
 A run of the whole suite at `6c5977a` was stopped in its linters, with no failure, to take [one more fix](bugs/rolls-canary-awaits-a-kept-images-room.md).
+
+## Costs, evidence, and lint beside the builds
+*2027-01-10*
+
+Every run now records each test's time, CPU and peak memory. The kernel's own count would be simpler than a sampler, but it has no peak for a tree of processes, and misses those that die with a sandbox.
+A sampling thread in each worker would share the interpreter's lock with tests that time things, so one process samples for all, at the lowest priority.
+
+Setting `KEEP` for every reproducer would have moved its logs from memory to a disk, and changed the timing of 1,300 tests. So a sandbox copies them out only once its function has failed.
+That misses a test that is killed at its time limit.
+
+Lint runs beside the builds, and one older release is built instead of two. We expect about 3 minutes from those, and have not measured it.
