@@ -568,6 +568,8 @@ Where a script's bug needed something that only the older release lacked, the sc
 | `test_going_back_is_refused_while_a_guest_needs_this_release` | going back to 0.3 must be refused with guests or without, and going back to 0.4 must work. The checks of 0.3's settings went with their code, and so did one line on `needs-0.4` in `test_large_vms` |
 | `going_back_leaves_a_host_without_its_agent`, `enrolment_that_outlasts_a_downgrade_never_moves` | they passed if the package refused. They must now go back, and finish the move |
 | `recover_ignores_a_disk_set_aside` | it makes the members unchecked by removing their digests, and asserts that the disk was set aside |
+| `accepted_roll_begins_no_patch upgraded`, `upgrade_fails_a_roll_that_0_4_began` | no program here accepts such a roll, so each edits the stored one into the form that 0.4.0 wrote. Their verdicts are the same |
+| `label_is_called_saved_too_soon` | an agent of 0.4.0 made it end early, at `only_in_store`. It now reaches its restore, whose call had a slip that no run had met |
 | the rules of `./dev promises` | all eleven excuses for a `mixed` fleet are gone |
 | `HostsDownInARack.TheShareThatRelease3ReadsIsWithinTheLimit` | nothing writes that form now. The test builds it, and demands the same readings |
 | `PatchEnd.AnAgentOfRelease3IsWaitedForUntilItRestarts`, `test_an_agent_tells_what_a_vm_of_the_last_release_has_left_behind` | deleted with their subjects, an agent and a `ferry-qemu` of 0.3 |

@@ -11,6 +11,7 @@ import time
 from fleet import main, within
 from promise_scenes import CONTROL
 from roll_scenes import FORM, RolledFleet
+from stored_rolls import store_as_0_4_0
 
 from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
@@ -26,7 +27,7 @@ def check():
     now = int(time.time())
     request = {"soak_s": 1} | ({"patch_deadline_s": 5} if CONTROL else {})
     if is_upgraded:
-        request |= {"not_before": now + 8, "not_after": now + 3000}
+        request |= {"not_before": now + 4000, "not_after": now + 9000}
     else:
         request |= {"not_after": now + 3606}
     whole = {"kind": "rolling", "hosts": list(fleet.hosts), "patch_level": "new"} | request
@@ -38,7 +39,7 @@ def check():
     roll = fleet.roll(**request)
     if is_upgraded:
         fleet.controllers["c0"].programs = None
-        fleet.elect()
+        store_as_0_4_0(fleet, roll, not_before=now + 8, not_after=now + 3000)
     if not within(25, lambda: fleet.flashes):
         concerns = [one["kind"] for one in fleet.get("status").get("concerns", [])]
         return f"its dry run fitted, but the roll is {fleet.story(roll)}; concerns: {concerns}"

@@ -21,7 +21,7 @@ def check():
     fleet.post(f"jobs/{marker}/cancel")
     if fleet.post("vms/db/labels", set=["gpu=yes"]).get("only_in_store"):
         return None
-    restore(fleet, fleet.release)
+    restore(fleet)
     until(lambda: fleet.call("GET", f"/v1/jobs/{marker}")[0] == 404, "the restored store", 60)
     until(lambda: all_hosts_heard(fleet) and state_of(fleet, "db") == "running", "the guest", 60)
     if not within(4, lambda: fleet.get("vms/db").get("labels")):

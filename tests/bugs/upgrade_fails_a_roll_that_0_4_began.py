@@ -8,6 +8,7 @@ import roll_scenes
 from fleet import main, until
 from promise_scenes import CONTROL
 from roll_scenes import PATCH, RolledFleet
+from stored_rolls import store_as_0_4_0
 
 from tests.integration.rigs.previous_release import PROGRAMS as OLD
 
@@ -18,7 +19,8 @@ def check():
     fleet.controllers["c0"].programs = OLD
     fleet.start()
     fleet.boot("web", "r0h1")
-    roll = fleet.roll(soak_s=600, patch_deadline_s=8)
+    roll = fleet.roll(soak_s=600, patch_deadline_s=8, not_before=4e9)
+    store_as_0_4_0(fleet, roll, not_before=0)
     until(lambda: fleet.get(roll)["canary"]["state"] == "soaking", "the soak", 60)
     fleet.controllers["c0"].programs = OLD if CONTROL else None
     fleet.elect()
