@@ -559,7 +559,7 @@ Where a script's bug needed something that only the older release lacked, the sc
 
 | the check | what changed |
 | --- | --- |
-| five tests in `test_upgrade` and `test_store_releases` | they ran once with 0.3 and once with 0.4.0, and now run once |
+| five tests in `test_upgrade` and `test_store_releases` | they ran once with 0.3 and once with 0.4.0, and now run once. The patch commands of `test_upgrade` now print that no reboot is pending, as the previous release demands |
 | `test_a_limit_on_a_racks_hosts_is_kept_or_refused...` | it still demands that the limit is kept after going back. Both releases have that key, so each must now accept it. The refusals of `uid`, and of a roll with no level, are demanded by `test_a_request_is_refused_while_any_controller_lacks_its_feature`, beside a heartbeat with no features |
 | `test_a_source_of_the_last_release_is_reached_past_a_third_host...` | 0.3 forwarded nothing. The older third host must now carry the pages itself |
 | `test_a_guest_moves_to_and_from_the_last_release_by_post_copy` | both moves must now be whole |

@@ -21,6 +21,7 @@ from tests.integration.rigs.store_cluster import encoded
 pytestmark = pytest.mark.parallel
 
 OLD = previous_release.PROGRAMS
+SAY_WORD = f"echo '{rolling.WORD}'"
 
 
 def replace(machine, programs):
@@ -86,7 +87,7 @@ def test_a_fleet_is_upgraded_in_mid_job_and_taken_back():
 def check_mixed_roll():
     runs, end = sandbox.ROOT / "runs", sandbox.ROOT / "end"
     first_fails = f"test $(wc -l <{runs}) != 1 || exit 1"
-    patch = f"echo $1 $FERRY_JOB >>{runs}; {first_fails}; {rolling.wait_for(end)}"
+    patch = f"echo $1 $FERRY_JOB >>{runs}; {first_fails}; {rolling.wait_for(end)}; {SAY_WORD}"
     os.environ["FERRY_BIN"] = str(OLD)
     fleet = rolling.Fleet(flags={"patch-command": rolling.script("patch", patch)}, guests=1)
     controller, cordoned = fleet.controllers["c0"], fleet.c.name
@@ -123,7 +124,7 @@ def test_leaders_of_both_releases_take_turns_in_a_roll_and_open_no_closed_host()
 
 def check_upgrade_in_mid_roll():
     runs, end = sandbox.ROOT / "runs", sandbox.ROOT / "end"
-    patch = f"echo $1 >>{runs}; test $(wc -l <{runs}) = 1 || {rolling.wait_for(end)}"
+    patch = f"echo $1 >>{runs}; test $(wc -l <{runs}) = 1 || {rolling.wait_for(end)}; {SAY_WORD}"
     os.environ["FERRY_BIN"] = str(OLD)
     fleet = rolling.Fleet(flags={"patch-command": rolling.script("patch", patch)}, guests=1)
     controller = fleet.controllers["c0"]
@@ -173,7 +174,7 @@ def test_an_agent_leaves_alone_the_guests_of_a_version_with_other_formats():
 @previous_release.needed
 @sandboxed
 def test_a_limit_on_a_racks_hosts_is_accepted_and_kept_beside_the_last_release():
-    fails_beside_another = f"flock -n {sandbox.ROOT / 'lock'} sleep 0.3"
+    fails_beside_another = f"flock -n {sandbox.ROOT / 'lock'} sleep 0.3 && {SAY_WORD}"
     flags = {"patch-command": rolling.script("patch", fails_beside_another)}
     fleet = rolling.Fleet(flags=flags, guests=0, controllers=3)
     roll = {"kind": "rolling", "hosts": ["all"], "canary_hosts": 0, "soak_s": 0}
