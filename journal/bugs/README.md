@@ -45,7 +45,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (740)
+## Fixed (741)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -460,6 +460,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-enrolled-at-home-is-only-presumed-lost](libvirt-enrolled-at-home-is-only-presumed-lost.md) | a VM that died with its host was said to be probably where it was |
 | [libvirt-enrolled-flush-is-ignored](libvirt-enrolled-flush-is-ignored.md) | an enrolled VM moved although a disk's flush had failed |
 | [libvirt-enrolled-hang-is-not-shown](libvirt-enrolled-hang-is-not-shown.md) | an enrolled VM whose QEMU hung was shown as running |
+| [libvirt-enrolled-old-machine-never-moves](libvirt-enrolled-old-machine-never-moves.md) | an enrolled VM of the machine type 2.3 could not move |
 | [libvirt-enrolled-vm-dies-with-its-old-qemu](libvirt-enrolled-vm-dies-with-its-old-qemu.md) | a split VM that was enrolled as it ran was lost if its old QEMU ended |
 | [libvirt-enrolled-vm-is-misreported-without-libvirt](libvirt-enrolled-vm-is-misreported-without-libvirt.md) | an enrolled VM that ran was shown as stopped while libvirtd was down |
 | [libvirt-enrolled-vm-pages](libvirt-enrolled-vm-pages.md) | a healthy enrolled VM raised a critical concern, and `ferry plan` counted on moving it |

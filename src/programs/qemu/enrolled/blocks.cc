@@ -165,6 +165,17 @@ void put_name(std::string& stream, std::string_view name) {
   stream += name;
 }
 
+std::string configuration_of(std::string_view machine) {
+  std::string section{kConfiguration};
+  put(section, machine.size(), 4);
+  section.append(machine) += kSubsection;
+  put_name(section, "configuration/capabilities");
+  put(section, 1, 4);  // its version
+  put(section, 1, 4);  // how many
+  put_name(section, "x-ignore-shared");
+  return section;
+}
+
 }  // namespace
 
 Result<> check_version(Qmp& monitor) {
@@ -191,8 +202,13 @@ Result<Blocks> Blocks::find(Qmp& monitor, pid_t qemu, const std::string& local_x
   for (const Json& backend : items_at(*listed, "")) backends.push_back(text_at(backend, "/id"));
   sort_as_in_the_image(backends, local_xml);
 
+  const Result<std::string> form = monitor.ask_in_words("info migrate");
+  if (!form) return fail(form.error());
+
   Blocks blocks;
   blocks.qemu_ = qemu;
+  blocks.has_configuration_ = form->find("send-configuration: off") == std::string::npos;
+  blocks.has_footers_ = form->find("send-section-footer: off") == std::string::npos;
   std::set<std::string> regions;
   std::vector<memory::ForeignLayout::Part> found(backends.size());
   for (const RamBlock& block : all) {
@@ -253,6 +269,7 @@ Result<std::string> Blocks::ram_section() const {
   put(section, total | kSizes, 8);
   section.append(sizes).append(pages);
   put(section, kEndOfRam, 8);
+  if (!has_footers_) return section;
   section += kFooter;
   put(section, kRamSection, 4);
   return section;
@@ -262,13 +279,8 @@ Result<std::string> Blocks::make_stream(std::string_view machine, std::string_vi
   if (devices.size() <= kHeadBytes) return fail("QEMU wrote no state");
   const Result<std::string> ram = ram_section();
   if (!ram) return ram;
-  std::string stream = std::string(devices.substr(0, kHeadBytes)) + kConfiguration;
-  put(stream, machine.size(), 4);
-  stream.append(machine) += kSubsection;
-  put_name(stream, "configuration/capabilities");
-  put(stream, 1, 4);  // its version
-  put(stream, 1, 4);  // how many
-  put_name(stream, "x-ignore-shared");
+  std::string stream(devices.substr(0, kHeadBytes));
+  if (has_configuration_) stream += configuration_of(machine);
   stream.append(*ram).append(devices.substr(kHeadBytes));
   return stream;
 }

@@ -36,6 +36,9 @@ class Blocks {
   pid_t qemu_ = 0;
   memory::ForeignLayout::Parts backends_{};
   std::vector<RamBlock> others_;
+  // The streams of machine types up to 2.3 have neither, and their QEMU can't read them.
+  bool has_configuration_ = true;
+  bool has_footers_ = true;
 };
 
 }  // namespace ferry::qemu::enrolled

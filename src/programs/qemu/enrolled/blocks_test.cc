@@ -23,6 +23,7 @@ class BlocksTest : public testing::Test {
         {"query-memdev", boost::json::parse(R"([{"id": "pc.ram"}])")},
         {"info ramblock", "pc.ram 4 KiB 0x0 0x200000 0x200000\n"},
         {"info mtree", " AS \"memory\", root: system\n 0-1fffff (prio 0, ram): pc.ram KVM\r\n"},
+        {"info migrate", "send-configuration: on\r\nsend-section-footer: on\r\n"},
         {"xp", sevens}};
     place_at(ram.data());
   }
@@ -91,6 +92,14 @@ TEST_F(BlocksTest, CarriesUnmappedBlocksWhoseAddressesAreListed) {
   }
   EXPECT_THAT(find().value().make_stream("q35", "the devices").value(),
               testing::AllOf(HasSubstr(tables), HasSubstr(video)));
+}
+
+TEST_F(BlocksTest, WritesNoConfigurationOrFooterForAMachineThatCannotReadThem) {
+  const auto stream = [&] { return find().value().make_stream("pc", "its head, devices").value(); };
+  EXPECT_THAT(stream(), testing::AllOf(HasSubstr("x-ignore-shared"), HasSubstr("\x10\x7e")));
+  answers["info migrate"] = "send-configuration: off\r\nsend-section-footer: off\r\n";
+  EXPECT_THAT(stream(), testing::AllOf(testing::StartsWith("its head\x01"),
+                                       testing::EndsWith("\x10, devices")));
 }
 
 TEST_F(BlocksTest, LeavesOutAnUnmappedRomButNoOtherBlock) {
