@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "programs/qemu/disks/drives.h"
+
 namespace ferry::qemu {
 namespace {
 
@@ -23,7 +25,7 @@ struct Place {
 
 // Of the writable images, since no other gets the mark.
 Result<std::map<Place, Bitmap>> list(Qmp& qemu) {
-  const Result<Json> nodes = qemu.call("query-named-block-nodes", {{"flat", true}});
+  const Result<Json> nodes = drives::list_nodes(qemu);
   if (!nodes) return fail(nodes.error());
   std::map<Place, Bitmap> all;
   for (const Json& node : items_at(*nodes, "")) {

@@ -21,10 +21,30 @@ std::string names_from(const Json& top) {
   return names;
 }
 
+// Unlike block jobs, these include the creation of an image, as for a snapshot.
+// A libvirtd that has crashed may never dismiss a creation. It must still finish any other job.
+bool has_one_at_work(const Json& jobs) {
+  return std::ranges::any_of(items_at(jobs, ""), [](const Json& job) {
+    return text_at(job, "/type") != "create" || text_at(job, "/status") != "concluded";
+  });
+}
+
 }  // namespace
 
 bool has_block_job(Qmp& qemu) {
   return !items_at(qemu.call("query-block-jobs").value_or(nullptr), "").empty();
+}
+
+Result<Json> list_nodes(Qmp& qemu) {
+  Result<Json> nodes = fail(kHasBlockJob);
+  qemu.without_libvirt([&] {
+    const Result<Json> jobs = qemu.call("query-jobs");
+    if (!jobs) nodes = jobs;
+    if (jobs && !has_one_at_work(*jobs)) {
+      nodes = qemu.call("query-named-block-nodes", {{"flat", true}});
+    }
+  });
+  return nodes;
 }
 
 Result<std::vector<std::string>> top_nodes(Qmp& qemu) {
@@ -67,8 +87,9 @@ Result<> flush(Qmp& qemu, const std::vector<std::string>& nodes) {
 }
 
 Result<> check_none_dropped(Qmp& qemu) {
-  const Result<> listed = qemu.order("query-named-block-nodes", {{"flat", true}});
-  if (listed || !listed.error().ends_with("is ejected")) return listed;
+  const Result<Json> listed = list_nodes(qemu);
+  if (listed) return {};
+  if (!listed.error().ends_with("is ejected")) return fail(listed.error());
   return fail("QEMU has dropped a disk that it could not read: " + listed.error());
 }
 
@@ -109,7 +130,7 @@ Result<> check_storage_answers(const OpenedFiles& opened) {
 }
 
 Result<OpenedFiles> opened_files(Qmp& qemu, const OpenedFiles& known) {
-  const Result<Json> nodes = qemu.call("query-named-block-nodes", {{"flat", true}});
+  const Result<Json> nodes = list_nodes(qemu);
   if (!nodes) return fail(nodes.error());
   OpenedFiles opened;
   for (const Json& node : items_at(*nodes, "")) {

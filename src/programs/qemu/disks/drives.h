@@ -9,6 +9,9 @@ namespace ferry::qemu::drives {
 constexpr const char* kHasBlockJob = "a block job is at work on one of its disks";
 
 bool has_block_job(Qmp& qemu);
+// The only place that asks for this list. QEMU 7.2 crashes if it meets a job that is changing the
+// nodes, so this fails with kHasBlockJob while there is one, and lets libvirt begin none meanwhile.
+Result<Json> list_nodes(Qmp& qemu);
 // The node that each drive writes to. A snapshot or a hot-plug changes these.
 Result<std::vector<std::string>> top_nodes(Qmp& qemu);
 // Those of them that the VM may write.
@@ -33,8 +36,7 @@ std::string summary(Qmp& qemu, bool of_all_nodes);
 // few seconds at most.
 Result<> check_storage_answers(const OpenedFiles& opened);
 // QEMU gives only the path by which it opened each file, and paths can trade places later. So a
-// node that is in `known` keeps what its path led to then. There must be no block job: QEMU 7.2
-// crashes if it lists its nodes just as a `virsh blockpull` ends.
+// node that is in `known` keeps what its path led to then. It fails as list_nodes() does.
 Result<OpenedFiles> opened_files(Qmp& qemu, const OpenedFiles& known);
 
 }  // namespace ferry::qemu::drives

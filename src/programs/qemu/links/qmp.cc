@@ -13,7 +13,22 @@
 namespace ferry::qemu {
 namespace {
 
-constexpr size_t kLongestLine = kMiB;
+constexpr size_t kLongestLine = 32 * kMiB;
+// Each backing file is nested in its overlay, and libvirt allows 200. This is QEMU's own limit.
+constexpr size_t kDeepestNesting = 1024;
+
+// An answer that can't be read becomes an error, since its command must not wait for another.
+Json read_message(std::string_view text) {
+  boost::json::parse_options options;
+  options.max_depth = kDeepestNesting;
+  boost::json::error_code error;
+  Json message = boost::json::parse(text, error, {}, options);
+  if (!error || !(text.starts_with(R"({"return")") || text.starts_with(R"({"error")"))) {
+    return message;
+  }
+  const boost::json::object reason{{"desc", "can't read QEMU's answer: " + error.message()}};
+  return boost::json::object{{"error", reason}};
+}
 
 bool send_text(int socket, const std::string& text, int passed_fd) {
   iovec bytes{const_cast<char*>(text.data()), text.size()};
@@ -97,8 +112,7 @@ Result<Json> Qmp::exchange(std::string_view command, boost::json::object argumen
   if (relay_) {
     const Result<std::string> text = relay_(boost::json::serialize(request), passed_fd);
     if (!text) return fail(text.error());
-    boost::json::error_code ignored;
-    const Json answer = boost::json::parse(*text, ignored);
+    const Json answer = read_message(*text);
     if (json_at(answer, "/return").is_null()) return fail(text_at(answer, "/error/desc"));
     return json_at(answer, "/return");
   }
@@ -112,6 +126,14 @@ Result<Json> Qmp::exchange(std::string_view command, boost::json::object argumen
     }
     if (const Result<> more = fill(true); !more) return fail(more.error());
   }
+}
+
+void Qmp::without_libvirt(const std::function<void()>& calls) {
+  const bool holds = hold_ && hold_(true);
+  // QEMU serves its monitors in turn, so a command that it has already read ends before our second.
+  if (holds) std::ignore = call("query-status");
+  calls();
+  if (holds) hold_(false);
 }
 
 Result<> Qmp::wait_until(const std::function<bool()>& condition) {
@@ -130,14 +152,17 @@ Result<> Qmp::read_events() {
 }
 
 std::optional<Json> Qmp::take_message() {
-  const size_t end = unread_.find('\n');
+  const size_t end = unread_.find('\n', searched_);
   if (end == std::string::npos) {
-    if (unread_.size() > kLongestLine) unread_.clear();
+    // Its start still tells what it is, and no JSON has that byte.
+    constexpr size_t kStart = 16;
+    if (unread_.size() > kLongestLine) unread_.replace(kStart, std::string::npos, "\x01");
+    searched_ = unread_.size();
     return std::nullopt;
   }
-  boost::json::error_code ignored;
-  Json message = boost::json::parse(std::string_view(unread_).substr(0, end), ignored);
+  Json message = read_message(std::string_view(unread_).substr(0, end));
   unread_.erase(0, end + 1);
+  searched_ = 0;
   if (on_event_ && json_at(message, "/event").is_string()) on_event_(message);
   return message;
 }

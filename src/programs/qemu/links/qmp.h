@@ -24,8 +24,8 @@ const boost::json::array& items_at(const Json& json, std::string_view pointer);
 // In Unix time.
 Duration time_of(const Json& event);
 
-// A client of QEMU's monitor. QEMU is not trusted: what can't be parsed is skipped. For one thread
-// at a time.
+// A client of QEMU's monitor. QEMU is not trusted: an answer that can't be read is its command's
+// error, and any other such line is skipped. For one thread at a time.
 class Qmp {
  public:
   using OnEvent = std::function<void(const Json& event)>;
@@ -40,6 +40,13 @@ class Qmp {
 
   int fd() const { return socket_.get(); }
   void set_on_event(OnEvent on_event) { on_event_ = std::move(on_event); }
+  // For a monitor beside libvirt's, which passes libvirt's lock on the domain. `hold(true)` keeps
+  // QEMU from reading libvirt's commands until `hold(false)`, or returns false if there is no need.
+  using Hold = std::function<bool(bool on)>;
+  void set_hold_on_libvirt(Hold hold) { hold_ = std::move(hold); }
+  // QEMU obeys no command of libvirt's between these calls. Through a relay it may, but only as
+  // libvirt's lock allows between two queries of its own.
+  void without_libvirt(const std::function<void()>& calls);
 
   // The command's "return", or the peer's reason. Events that come first are handled meanwhile.
   Result<Json> call(std::string_view command, boost::json::object arguments = {});
@@ -67,7 +74,9 @@ class Qmp {
   Fd socket_;
   Relay relay_;
   OnEvent on_event_;
+  Hold hold_;
   std::string unread_;
+  size_t searched_ = 0;  // so many of those bytes have no end of a line
 };
 
 }  // namespace ferry::qemu

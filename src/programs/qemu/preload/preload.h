@@ -69,6 +69,8 @@ struct Request {
     kFindOnlyQueries,  // fail if libvirt has given a command since that may change a device
     kFindSanlock,      // fail unless that is its lock manager
     kMatchArrival,     // fail unless `advice` is kArrivalVersion
+    kHoldLibvirt,      // keep QEMU from reading libvirt's commands, whatever its hearing is
+    kReleaseLibvirt,   // until this
   } kind;
   int advice;
   uint64_t address;

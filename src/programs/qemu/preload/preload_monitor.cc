@@ -48,6 +48,7 @@ enum class State { kRunning, kPaused, kAsleep };
 
 std::atomic<State> believed = State::kRunning;  // by libvirt, from what it has been sent
 std::atomic<Request::Kind> hearing = Request::kListen;
+std::atomic<bool> holds_libvirt = false;
 std::atomic<bool> awaits_load = false;
 std::atomic<bool> fakes_cont = false;
 std::atomic<bool> claims = false;          // from kFakeCont until that `cont`, or kEndFakeCont
@@ -427,6 +428,10 @@ int obey_about_libvirt(Request::Kind kind, std::string_view events) {
       hearing = kind;
       awaits_load = false;
       return 0;
+    case Request::kHoldLibvirt:
+    case Request::kReleaseLibvirt:
+      holds_libvirt = kind == Request::kHoldLibvirt;
+      return 0;
     case Request::kGreet:
       return greet();
     case Request::kBeSpared:
@@ -510,7 +515,7 @@ extern "C" ssize_t recvmsg(int fd, msghdr* message, int flags) {
   while (hearing == Request::kDeafen) ::usleep(1000);
   const bool is_from_libvirt = is_libvirts_monitor(fd);
   // One thread reads both monitors, so this must not wait.
-  if (is_from_libvirt && hearing != Request::kListen) {
+  if (is_from_libvirt && (hearing != Request::kListen || holds_libvirt)) {
     errno = EAGAIN;
     return -1;
   }

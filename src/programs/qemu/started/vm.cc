@@ -33,7 +33,16 @@ Vm::Vm(Dock& dock, Process& qemu, Qmp monitor, Domain& domain, guest::Identity i
       libvirt_(qemu, qmp_, domain),
       record_(std::move(record), identity_.shape.vcpus),
       clock_(domain.finder(), identity_.incoming) {
+  set_up_monitor();
+}
+
+void Vm::set_up_monitor() {
   qmp_.set_on_event([this](const Json& event) { on_event(event); });
+  // A Load is in the blackout, and the arrival's job keeps libvirt's changes out of it.
+  qmp_.set_hold_on_libvirt([this](bool on) {
+    return (!on || shown_as(state_) != Status::LOADING) &&
+           qemu_.ask(on ? Request::kHoldLibvirt : Request::kReleaseLibvirt);
+  });
 }
 
 Result<> Vm::connect() {
@@ -156,6 +165,7 @@ Result<> Vm::run() {
 Result<> Vm::resume() {
   if (libvirt_.has_released_leases()) {
     if (const Result<> taken = take_disks_back(); !taken) return taken;
+    bitmaps_.restore(qmp_);  // the next step lets libvirt begin a job
     if (const Result<> taken = libvirt_.take_leases_back(); !taken) return taken;
   }
   if (saved_state_ && taken_back_ != TakenBack::kAll) {

@@ -73,6 +73,7 @@ class Vm final : public Driver {
   bool is_shutting_down() const { return shut_down_at_.load() != Time::max(); }
 
   void change_status(const std::function<void(wire::GuestStatus&)>& change);
+  void set_up_monitor();
   Result<> attach();
   void take_as_it_is();
   Result<> leave_ram_out(bool on);

@@ -34,11 +34,11 @@ bool Vm::has_writable_flash() {
 
 // As soon as it can: at QEMU's start, or a second after a hot-plug.
 Result<> Vm::note_opened_files() {
-  if (drives::has_block_job(qmp_)) {
+  Result<OpenedFiles> opened = drives::opened_files(qmp_, opened_);
+  if (!opened && opened.error() == drives::kHasBlockJob) {
     drives_.clear();
     return {};
   }
-  Result<OpenedFiles> opened = drives::opened_files(qmp_, opened_);
   if (!opened) return fail(opened.error());
   opened_ = std::move(*opened);
   domain_.disk_watch().set_opened(opened_);
@@ -92,7 +92,7 @@ Result<> Vm::take_disks_back() {
     if (done && !name.empty()) done = export_node(name);
   }
   // For nodes that belong to no drive. Those that do may refuse, but are back already.
-  const Json nodes = qmp_.call("query-named-block-nodes", {{"flat", true}}).value_or(nullptr);
+  const Json nodes = drives::list_nodes(qmp_).value_or(nullptr);
   for (const Json& node : items_at(nodes, "")) {
     if (done) std::ignore = export_node(text_at(node, "/node-name"));
   }

@@ -31,7 +31,7 @@ bool Vm::follow_revert(Ending& ending) {
 Result<> Vm::take_new_qemu() {
   move_before_revert_ = memory::ControlBlock::latest_move(guest::kControlBlockFd);
   qmp_ = Qmp(qemu_.take_monitor());
-  qmp_.set_on_event([this](const Json& event) { on_event(event); });
+  set_up_monitor();
   forget_run();
   opened_ = {};
   drives_.clear();

@@ -151,7 +151,7 @@ void Vm::ping() {
   unanswered_since_ = now();
   std::ignore = check_blockers();
   libvirt_.tend(status().suspended(), /*has_all_pages=*/!was_awaiting_pages_);
-  // A job could begin and end within note_opened_files(), so that is called only after a change.
+  // The VM stands still while QEMU lists its files, so that is asked only after a change.
   const std::string drives = drives::summary(qmp_, domain_.disk_watch().has_doubts());
   if (std::exchange(drives_, drives) != drives) std::ignore = note_opened_files();
   unanswered_since_ = Time::max();
