@@ -217,6 +217,21 @@ TEST_F(RealVms, OneThatShutsDownIsNoLossAndHoldsUpNoJob) {
   EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
 }
 
+TEST_F(RealVms, AShutdownThatHasBeenShownOutlastsItsHostsPowerCut) {
+  rig.create("web", "r0h0", 1024, kMachine);
+  ModelHosts::Host& host = rig.hosts["r0h0"];
+  host.images.at("web").guest.mutable_condition()->set_trouble(wire::GuestCondition::SHUT_DOWN);
+  rig.run(2s);
+  ASSERT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+  rig.hosts.power_off(host);
+  rig.hosts.power_on(host);
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+  rig.elect();
+  rig.run(10s);
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+}
+
 TEST_F(RealVms, OneThatRunsAgainAfterItsShutdownIsEnrolledAsTheSameGuest) {
   const std::string uid = create(kMachine).vm().uid();
   rig.run(1s);

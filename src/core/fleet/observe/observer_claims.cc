@@ -224,7 +224,10 @@ void Observer::absorb_image(const Host& host, int index) {
       if (!seen.is_tracked) relearn_start(vm, host.report->guests(index).spec());
       if (!seen.is_tracked) relearn_labels(vm);
       seen.is_tracked = true;
-      seen.shut_down = false;
+      // It is shown so already, and its host may die before it has removed the image.
+      seen.shut_down =
+          copy.state == Guest::RUNNING &&
+          host.report->guests(index).condition().trouble() == wire::GuestCondition::SHUT_DOWN;
       seen.awaits_domain = copy.awaits_domain;
       if (copy.state == Guest::RUNNING) seen.death.clear();
     } else if (!seen.is_tracked && seen.is_at_its_place(copy)) {
