@@ -7,6 +7,7 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <optional>
 #include <sstream>
 
 #include "base/files.h"
@@ -94,20 +95,60 @@ std::string property_of(std::string option, const std::string& key) {
   return option.substr(begin, option.find(',', begin) - begin);
 }
 
-// `-m` leaves out the memory of devices, such as DIMMs.
-uint64_t count_pages_of_qemu(const std::string& arguments) {
-  constexpr uint64_t kDefaultPages = 128 * kMiB / kPageBytes;
-  const std::string memory = value_of(arguments, "-m");
-  const std::string size = property_of(memory, "size");
-  uint64_t pages =
-      memory.empty() ? kDefaultPages : read_pages((size.empty() ? memory : size).c_str(), 'M');
-  std::map<std::string, uint64_t> backends;
-  std::vector<std::string> of_devices;
+// Each of QEMU's options, without its dashes, and the word after it.
+using Options = std::vector<std::pair<std::string, std::string>>;
+
+// Adds each section of a file for `-readconfig` as the option that it stands for. False if that
+// file can't be read, as when only root may.
+bool add_configured(const fs::path& process, const fs::path& file, Options& options) {
+  const fs::path path = process / (file.is_absolute() ? "root" : "cwd") / file.relative_path();
+  const struct stat status = status_of(path);
+  if (!S_ISREG(status.st_mode) || static_cast<uint64_t>(status.st_size) > kMiB) return false;
+  const Result<std::string> text = read_file(path);
+  if (!text) return false;
+  options.emplace_back();
+  std::istringstream lines(*text);
+  for (std::string line; std::getline(lines >> std::ws, line);) {
+    std::erase(line, '\t');
+    if (line.starts_with('[')) {
+      const size_t end = std::min(line.find_first_of(" ]"), line.size());
+      const std::string section = line.substr(1, end - 1);
+      options.emplace_back(section == "memory" ? "m" : section,
+                           "id=" + line.substr(end, line.find(']') - end));
+    } else if (!line.starts_with('#')) {
+      options.back().second += "," + line;
+    }
+  }
+  return true;
+}
+
+// Nothing if a file of them can't be read.
+std::optional<Options> options_of_qemu(const fs::path& process, const std::string& arguments) {
+  Options options;
   std::istringstream words(arguments);
   for (std::string last, word; std::getline(words, word, '\0'); last = word) {
-    if (last == "-object")
-      backends[property_of(word, "id")] = read_pages(property_of(word, "size").c_str(), 'B');
-    if (last == "-device") of_devices.push_back(property_of(word, "memdev"));
+    if (!last.starts_with('-')) continue;
+    const std::string name = last.substr(last.starts_with("--") ? 2 : 1);
+    options.emplace_back(name == "M" ? "machine" : name, word);
+    if (name == "readconfig" && !add_configured(process, word, options)) return std::nullopt;
+  }
+  return options;
+}
+
+// The last size wins. It leaves out the memory of devices, such as DIMMs.
+uint64_t count_pages_of_qemu(const Options& options) {
+  uint64_t pages = 128 * kMiB / kPageBytes;  // QEMU's default
+  std::map<std::string, uint64_t> backends;
+  std::vector<std::string> of_devices;
+  for (const auto& [name, value] : options) {
+    const std::string size = property_of(value, name == "machine" ? "memory.size" : "size");
+    if (name == "object") backends[property_of(value, "id")] = read_pages(size.c_str(), 'B');
+    if (name == "device") of_devices.push_back(property_of(value, "memdev"));
+    if (name == "machine" && !size.empty()) pages = read_pages(size.c_str(), 'B');
+    const bool starts_with_size = value.find('=') >= value.find(',');
+    if (name == "m" && (starts_with_size || !size.empty())) {
+      pages = read_pages((size.empty() ? value : size).c_str(), 'M');
+    }
   }
   uint64_t in_backends = 0;
   for (const auto& [id, its_pages] : backends) {
@@ -117,11 +158,14 @@ uint64_t count_pages_of_qemu(const std::string& arguments) {
   return std::max(pages, in_backends);
 }
 
-// For any other VM, all the private memory that its process has mapped stands for its RAM.
+// For any other VM, all the private memory that its process has mapped stands for its RAM. A QEMU
+// whose size is hidden from us may share its RAM, so all of its memory counts.
 uint64_t count_pages(const fs::path& process, const std::string& program,
                      const std::string& arguments) {
-  const uint64_t pages =
-      program.starts_with("qemu") || program == "kvm" ? count_pages_of_qemu(arguments) : 0;
+  const bool is_qemu = program.starts_with("qemu") || program == "kvm";
+  const std::optional<Options> options = is_qemu ? options_of_qemu(process, arguments) : Options();
+  if (!options) return sum_in_status(process, {"\nVmSize:"});
+  const uint64_t pages = is_qemu ? count_pages_of_qemu(*options) : 0;
   return pages > 0 ? pages : sum_in_status(process, {"\nVmData:"});
 }
 

@@ -67,6 +67,14 @@ TEST_F(VmProcessesTest, OnlyTheUntouchedRamOfDomainsOutsideFerryIsCounted) {
 }
 
 TEST_F(VmProcessesTest, SoIsThatOfAVmWhichNoLibvirtLists) {
+  ASSERT_TRUE(write_file(root / "proc/10/root/vm.conf", R"(# size = "1M"
+      [memory]
+        size = "896M"
+      [object "more"]
+        size = "128M"
+      [device "dimm"]
+        memdev = "more")",
+                         Readers::kOwner));
   for (const auto& [words, mib] :
        {std::pair("qemu -m 512", 512),
         {"qemu -m 1.5G", 1536},
@@ -74,11 +82,17 @@ TEST_F(VmProcessesTest, SoIsThatOfAVmWhichNoLibvirtLists) {
         {"qemu -m -1e99", 64},
         {"firecracker", 64},
         {"qemu", 128},
+        {"qemu --m 256,slots=2", 256},
+        {"qemu -m 256 -m 512 -m slots=2", 512},
+        {"qemu -machine pc -M memory.size=896M", 896},
+        {"qemu -readconfig /vm.conf", 1024},
+        {"qemu -readconfig /hidden.conf", 2048},
         {"qemu -object memory-backend-ram,id=a,size=1G", 1024},
         {R"(qemu -m 64 -object {"id":"a","size":2097152} -device pc-dimm,memdev=a)", 66},
         {"qemu -m 512 -mon chardev=ferry,mode=control", 0}}) {
     start("10", words);
-    ASSERT_TRUE(write_file(root / "proc/10/status", "\nVmData:\t65536 kB\nRssAnon:\t1024 kB\n",
+    ASSERT_TRUE(write_file(root / "proc/10/status",
+                           "\nVmSize:\t2097152 kB\nVmData:\t65536 kB\nRssAnon:\t1024 kB\n",
                            Readers::kOwner));
     const VmProcesses found = VmProcesses::find(root, false);
     census.Clear();
