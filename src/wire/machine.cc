@@ -85,12 +85,22 @@ std::string feature(std::string_view kind, std::string_view name) {
 
 pugi::xml_parse_result load_xml(pugi::xml_document& document, const std::string& xml) {
   constexpr const char* kMetadata = "domain/metadata";
+  constexpr const char* kEntries = "domain/sysinfo/*/entry";  // the guest reads even a blank one
   constexpr unsigned kWhole =
       pugi::parse_default | pugi::parse_comments | pugi::parse_pi | pugi::parse_ws_pcdata;
   const pugi::xml_parse_result parsed = document.load_string(xml.c_str());
   const pugi::xpath_node_set plain = document.select_nodes(kMetadata);
+  const pugi::xpath_node_set entries = document.select_nodes(kEntries);
   pugi::xml_document whole;
-  if (!parsed || plain.empty() || !whole.load_string(xml.c_str(), kWhole)) return parsed;
+  if (!parsed || (plain.empty() && entries.empty()) || !whole.load_string(xml.c_str(), kWhole)) {
+    return parsed;
+  }
+  const pugi::xpath_node_set whole_entries = whole.select_nodes(kEntries);
+  for (size_t index = 0; index < std::min(entries.size(), whole_entries.size()); ++index) {
+    pugi::xml_node entry = entries[index].node();
+    const pugi::xml_text spaces = whole_entries[index].node().text();
+    if (!entry.first_child() && spaces) entry.text() = spaces.get();
+  }
   const pugi::xpath_node_set kept = whole.select_nodes(kMetadata);
   for (size_t index = 0; index < std::min(plain.size(), kept.size()); ++index) {
     pugi::xml_node metadata = plain[index].node();

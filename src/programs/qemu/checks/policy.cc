@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 struct Refusal {
   const char* xpath;
   const char* reason;
+  bool only_hinders_moves = false;
 };
 
 // No setting of a host allows these.
@@ -31,25 +32,51 @@ constexpr auto kRefusals = std::to_array<Refusal>({
      "it shares memory or files with another process"},
     {"devices/tpm[not(backend/@type='emulator')]", "it has a TPM that libvirt does not emulate"},
     {"devices/tpm/backend[@type='emulator']/source", "it names its TPM's files: let libvirt do so"},
-    {"cpu[@migratable='off']", "its CPU has migratable='off'"},
+    {"cpu[@migratable='off']", "its CPU has migratable='off'", true},
     // QEMU flushes a disk while the VM is stopped, so nothing may be waiting in the host's cache.
     {"devices/disk[not(readonly | driver[@cache='none' or @cache='directsync'])]",
-     "a writable disk has a cache mode other than 'none' or 'directsync'"},
+     "a writable disk has a cache mode other than 'none' or 'directsync'", true},
     // A waiting copy's QEMU tries to repair an image that has just grown, and aborts.
-    {"devices/disk[not(readonly)]/driver[@type='qed']", "a writable disk is QED: use qcow2 or raw"},
-    {"devices/disk/transient", "a disk is transient, and so local"},
+    {"devices/disk[not(readonly)]/driver[@type='qed']", "a writable disk is QED: use qcow2 or raw",
+     true},
+    {"devices/disk/transient", "a disk is transient, and so local", true},
     {"devices/disk/mirror", "a disk is being copied"},
     {".//script | .//downscript", "it names a script"},
     {"seclabel[@type='static']", "it sets its own security label"},
 });
 
-constexpr auto kSections = std::to_array<std::string_view>(
-    {"blkiotune",      "clock",         "cpu",       "cputune",     "currentMemory", "description",
-     "devices",        "features",      "genid",     "iothreadids", "iothreads",     "maxMemory",
-     "memory",         "memoryBacking", "memtune",   "name",        "numatune",      "on_crash",
-     "on_lockfailure", "on_poweroff",   "on_reboot", "os",          "perf",          "pm",
-     "resource",       "seclabel",      "sysinfo",   "title",       "uuid",          "vcpu",
-     "vcpus"});
+constexpr auto kSections = std::to_array<std::string_view>({"blkiotune",
+                                                            "clock",
+                                                            "cpu",
+                                                            "cputune",
+                                                            "currentMemory",
+                                                            "defaultiothread",
+                                                            "description",
+                                                            "devices",
+                                                            "features",
+                                                            "genid",
+                                                            "iothreadids",
+                                                            "iothreads",
+                                                            "maxMemory",
+                                                            "memory",
+                                                            "memoryBacking",
+                                                            "memtune",
+                                                            "name",
+                                                            "numatune",
+                                                            "on_crash",
+                                                            "on_lockfailure",
+                                                            "on_poweroff",
+                                                            "on_reboot",
+                                                            "os",
+                                                            "perf",
+                                                            "pm",
+                                                            "resource",
+                                                            "seclabel",
+                                                            "sysinfo",
+                                                            "title",
+                                                            "uuid",
+                                                            "vcpu",
+                                                            "vcpus"});
 
 // ELEMENT allows every type of it, and ELEMENT:TYPE only one. A host can add to these.
 constexpr auto kDevices = std::to_array<std::string_view>({"audio:none",
@@ -147,15 +174,15 @@ void check_devices(pugi::xml_node domain, const HostSettings& host,
   }
 }
 
-}  // namespace
-
-std::vector<std::string> find_obstacles(const std::string& xml, const HostSettings& host) {
+std::vector<std::string> find_reasons(const std::string& xml, const HostSettings& host,
+                                      bool is_to_move) {
   const pugi::xml_document document = parse_xml(xml);
   const pugi::xml_node domain = without_metadata(document);
 
   std::vector<std::string> reasons;
-  for (const auto& [xpath, reason] : kRefusals) {
-    if (domain.select_node(xpath)) reasons.emplace_back(reason);
+  for (const auto& [xpath, reason, only_hinders_moves] : kRefusals) {
+    if ((is_to_move || !only_hinders_moves) && domain.select_node(xpath))
+      reasons.emplace_back(reason);
   }
   if (domain.find_node(uses_a_namespace)) {
     reasons.emplace_back("it has elements from another XML namespace, such as qemu:commandline");
@@ -172,16 +199,44 @@ std::vector<std::string> find_obstacles(const std::string& xml, const HostSettin
   return reasons;
 }
 
+// Whether each ".." starts from one of the host's folders, from within one or from above one.
+// Elsewhere any user might later put a link in its way.
+bool climbs_only_by_folders(const HostSettings& host, const fs::path& file) {
+  fs::path walked;
+  for (const fs::path& step : file) {
+    const auto is_related = [here = walked.lexically_normal()](const fs::path& folder) {
+      return lies_under(here, folder) || lies_under(folder / "", here);
+    };
+    if (step == ".." && std::ranges::none_of(host.folders, is_related)) return false;
+    walked /= step;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::vector<std::string> find_obstacles(const std::string& xml, const HostSettings& host) {
+  return find_reasons(xml, host, /*is_to_move=*/true);
+}
+
+std::vector<std::string> find_forbidden(const std::string& xml, const HostSettings& host) {
+  return find_reasons(xml, host, /*is_to_move=*/false);
+}
+
+// libvirt itself makes paths with "..", from the relative name of a backing file. After a link,
+// that leads elsewhere than it seems to, so both the `path` that it seems to be and its `target`
+// count.
 bool allows_file(const HostSettings& host, const std::string& domain, const std::string& file) {
-  // After a link, ".." leads elsewhere than it seems to.
-  if (std::ranges::count(fs::path(file), "..") > 0) return false;
   const fs::path path = fs::path(file).lexically_normal();
-  if (is_allowed_everywhere(domain, path)) return true;
+  const bool climbs = std::ranges::count(fs::path(file), "..") > 0;
+  if (!climbs && is_allowed_everywhere(domain, path)) return true;
   std::error_code ignored;
-  if (fs::is_fifo(path, ignored)) return false;  // QEMU would wait at it for ever
+  if (climbs && !(climbs_only_by_folders(host, file) && fs::exists(file, ignored))) return false;
+  if (fs::is_fifo(file, ignored)) return false;  // QEMU would wait at it for ever
+  const fs::path target = fs::weakly_canonical(file, ignored);
   // udev names each block device by a link, which leads out of its folder.
-  const bool is_device = lies_under(path, "/dev") && fs::is_block_file(path, ignored);
-  const fs::path target = fs::weakly_canonical(path, ignored);
+  const bool is_device = lies_under(path, "/dev") && fs::is_block_file(path, ignored) &&
+                         fs::weakly_canonical(path, ignored) == target;
   if (fs::is_symlink(target, ignored))
     return false;  // it dangles, and QEMU might create its target
   return std::ranges::any_of(host.folders, [&](const std::string& folder) {

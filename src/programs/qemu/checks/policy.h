@@ -13,6 +13,8 @@ namespace ferry::qemu {
 
 // Every reason why the domain can't move safely, or why this host does not allow it.
 std::vector<std::string> find_obstacles(const std::string& xml, const HostSettings& host);
+// Only the latter, for a definition: what it has for its next start hinders no move before that.
+std::vector<std::string> find_forbidden(const std::string& xml, const HostSettings& host);
 
 // May the domain of this name use that file? No symbolic link may lead out of the host's folders.
 bool allows_file(const HostSettings& host, const std::string& domain, const std::string& file);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/files.h"
 #include "programs/qemu/links/domain_xml.h"
 
 namespace ferry::qemu {
@@ -83,6 +84,37 @@ TEST_F(Policy, NoFileOutsideTheHostsFoldersCanBeNamed) {
        }) {
     EXPECT_THAT(obstacles(inside), Contains(HasSubstr("vm-folders"))) << inside;
   }
+}
+
+TEST_F(Policy, APathThatClimbsIsJudgedByWhereItLeads) {
+  namespace fs = std::filesystem;
+  std::string name = testing::TempDir() + "ferry-policy-XXXXXX";
+  ASSERT_NE(::mkdtemp(name.data()), nullptr);
+  const fs::path root = name;
+  for (const char* file : {"vms/base/os", "vms/web/disk", "other/base/os", "other/web/disk"}) {
+    ASSERT_TRUE(write_file(root / file, "", Readers::kOwner));
+  }
+  fs::create_directory_symlink(root / "other/web", root / "vms/link");
+  host.folders = {root / "vms"};
+  EXPECT_TRUE(allows_file(host, "web", root / "vms/web/../base/os"));
+  EXPECT_TRUE(allows_file(host, "web", root / "vms/web/../../vms/base/os"));
+  for (const char* file : {"vms/web/../../other/base/os", "vms/link/../base/os",
+                           "vms/missing/../link/disk", "other/../vms/base/os"}) {
+    EXPECT_FALSE(allows_file(host, "web", root / file)) << file;
+  }
+  fs::remove_all(root);
+}
+
+TEST_F(Policy, ADefinitionNeedOnlyBeAllowed) {
+  const auto with = [&](const std::string& file) {
+    return find_forbidden(
+        "<domain><defaultiothread/><devices><disk><driver cache='writeback'/>"
+        "<source file='" +
+            file + "'/></disk></devices></domain>",
+        host);
+  };
+  EXPECT_THAT(with("/var/a"), IsEmpty());
+  EXPECT_THAT(with("/etc/shadow"), ElementsAre(HasSubstr("vm-folders")));
 }
 
 TEST_F(Policy, NoProgramCanBeNamed) {

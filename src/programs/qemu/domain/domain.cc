@@ -38,11 +38,11 @@ std::string keeping_its_logs(const std::string& xml) {
   return to_text(document);
 }
 
-// The same policy covers the definition, since the domain's next start would use it.
+// The host's policy covers the definition too, since the domain's next start would use it.
 std::vector<std::string> find_obstacles(const Description& description, const HostSettings& host) {
   std::vector<std::string> reasons = find_obstacles(under_ferry(description.live), host);
   if (reasons.empty() && !description.definition.empty()) {
-    reasons = find_obstacles(under_ferry(description.definition), host);
+    reasons = find_forbidden(under_ferry(description.definition), host);
     for (std::string& reason : reasons) reason += " (in its definition)";
   }
   return reasons;
@@ -253,6 +253,7 @@ Result<Description> Domain::offer(pid_t qemu, const OpenedFiles& opened) {
   if (disks_.recall_delegations()) marked = disks_.mark(identity_.vm, identity_.generation, qemu);
   if (!marked) return fail(marked.error());
   offered_digest_ = description->digest();
+  offered_hosts_part_ = description->digest_of_hosts_part();
   offered_outside_ = description->outside;
   return description;
 }
@@ -273,7 +274,8 @@ Result<Description> Domain::describe_for_handover(bool is_locked) {
     is_locked_ = is_locked;
   }
   Result<Description> found = describe();
-  if (found && (found->digest() != offered_digest_ || found->outside != offered_outside_)) {
+  if (found && (found->digest_of_hosts_part() != offered_hosts_part_ ||
+                found->outside != offered_outside_)) {
     return fail(kChangedSinceOffer);
   }
   return found;

@@ -167,6 +167,7 @@ class Domain {
   std::atomic<bool> has_ended_ = false;
   bool kvm_ = false;
   uint64_t offered_digest_ = 0;
+  uint64_t offered_hosts_part_ = 0;  // its digest, on a source
   std::atomic<uint64_t> latest_digest_ = 0;
   std::atomic<bool> seen_asleep_ = false;
   std::atomic<bool> awaited_ = false;

@@ -124,7 +124,6 @@ wire::GuestStatus EnrolledVm::status() const {
 Result<> EnrolledVm::note_opened_files() {
   const std::string summary = drives::summary(monitor_, domain_.disk_watch().has_doubts());
   if (summary == drives_) return {};
-  if (drives::has_block_job(monitor_)) return fail(drives::kHasBlockJob);
   Result<OpenedFiles> opened = drives::opened_files(monitor_, opened_);
   if (!opened) return fail(opened.error());
   opened_ = std::move(*opened);
@@ -261,7 +260,7 @@ Result<Fd> EnrolledVm::save(const Description& description) {
   Trailer trailer;
   *trailer.mutable_clock() = clock_.pack();
   trailer.set_reboots(notes_.reboots);
-  trailer.set_domain_digest(description.digest());
+  trailer.set_domain_digest(domain_.offered_digest());
   trailer.mutable_disk_sizes()->Assign(offer.disk_sizes.begin(), offer.disk_sizes.end());
   if (const Result<> ended = append_trailer(state, trailer); !ended) return fail(ended.error());
   if (is_asked_to_end(qemu_.pid())) return fail(kDisturbed);

@@ -13,6 +13,25 @@
 namespace ferry::qemu {
 namespace {
 
+// Of the live domain. A restarted libvirtd adds a label to what it shows.
+constexpr const char* kNotInDigest = "currentMemory | seclabel";
+constexpr const char* kSetByGuest =
+    "clock[@offset='variable']/@adjustment | devices/disk/target/@tray |"
+    "devices/channel/target/@state | devices/interface/mac/@currentAddress";
+
+uint64_t digest_without(const Description& description, const std::string& xpath) {
+  const auto& [live, definition, devices, outside, facts, offered] = description;
+  // Not parse_xml(): a host of 0.4 must get the same, and it drops the comments in <metadata>.
+  pugi::xml_document document;
+  document.load_string(((offered.empty() ? live + definition : offered) + devices).c_str());
+  for (const pugi::xpath_node& each : document.child("domain").select_nodes(xpath.c_str())) {
+    if (each.attribute()) each.parent().remove_attribute(each.attribute());
+    if (each.node()) each.parent().remove_child(each.node());
+  }
+  const std::string rest = to_text(document);
+  return XXH3_64bits(rest.data(), rest.size());
+}
+
 std::string emulator_path() {
   std::error_code ignored;
   return std::filesystem::read_symlink("/proc/self/exe", ignored)
@@ -23,12 +42,19 @@ pugi::xml_node child_of(pugi::xml_node parent, const char* name) {
   return parent.child(name) ? parent.child(name) : parent.prepend_child(name);
 }
 
+pugi::xml_attribute attribute_of(pugi::xml_node node, const char* name) {
+  return node.attribute(name) ? node.attribute(name) : node.append_attribute(name);
+}
+
+void replace_child(pugi::xml_node parent, pugi::xml_node child) {
+  if (!child) return;
+  const pugi::xml_node old = child_of(parent, child.name());
+  parent.insert_copy_after(child, old);
+  parent.remove_child(old);
+}
+
 void replace_cpu(const pugi::xml_document& document, pugi::xml_node cpu) {
-  if (!cpu) return;
-  pugi::xml_node domain = document.child("domain");
-  const pugi::xml_node old = child_of(domain, "cpu");
-  domain.insert_copy_after(cpu, old);
-  domain.remove_child(old);
+  replace_child(document.child("domain"), cpu);
 }
 
 pugi::xml_node same_disk_in(const pugi::xml_document& document, pugi::xml_node disk) {
@@ -67,16 +93,10 @@ Result<Description> Description::parse(const std::string& text) {
                      offered};
 }
 
-uint64_t Description::digest() const {
-  // Not parse_xml(): a host of 0.4 must get the same, and it drops the comments in <metadata>.
-  pugi::xml_document document;
-  document.load_string(((offered.empty() ? live + definition : offered) + devices).c_str());
-  pugi::xml_node domain = document.child("domain");
-  // A restarted libvirtd adds a label to what it shows.
-  while (domain.remove_child("currentMemory") || domain.remove_child("seclabel")) {
-  }
-  const std::string rest = to_text(document);
-  return XXH3_64bits(rest.data(), rest.size());
+uint64_t Description::digest() const { return digest_without(*this, kNotInDigest); }
+
+uint64_t Description::digest_of_hosts_part() const {
+  return digest_without(*this, std::string(kNotInDigest) + " | " + kSetByGuest);
 }
 
 Description Description::with_real_cpu() const {
@@ -159,21 +179,19 @@ std::string as_it_runs(const std::string& live, const std::string& local) {
 }
 
 std::string first_definition(const std::string& live, const std::string& asked) {
-  const pugi::xml_document document = parse_xml(live);
-  const pugi::xml_document given = parse_xml(asked);
-  replace_cpu(document, given.select_node("domain/cpu[@mode='host-model']").node());
-  for (const pugi::xpath_node& each :
-       given.select_nodes("domain/devices/disk[source/@startupPolicy='optional']")) {
-    pugi::xml_node drive = same_disk_in(document, each.node());
-    if (!drive) {
-      document.child("domain").child("devices").append_copy(each.node());
-    } else if (source_of(drive) == source_of({})) {
-      drive.attribute("type") = each.node().attribute("type").as_string("file");
-      for (const char* name : {"driver", "source"}) {
-        drive.remove_child(name);
-        drive.append_copy(each.node().child(name));
-      }
+  const pugi::xml_document document = parse_xml(asked);
+  const pugi::xml_document started = parse_xml(live);
+  const pugi::xml_node domain = document.child("domain");
+  for (const char* name : {"uuid", "genid"}) {
+    replace_child(domain, started.child("domain").child(name));
+  }
+  pugi::xml_node twin = started.select_node("domain/devices/interface").node();
+  for (const pugi::xml_node card : domain.child("devices").children("interface")) {
+    if (const pugi::xml_attribute address = twin.child("mac").attribute("address")) {
+      attribute_of(child_of(card, "mac"), "address") = address.value();
     }
+    if (card.child("virtualport")) replace_child(card, twin.child("virtualport"));
+    twin = twin.next_sibling("interface");
   }
   return to_text(document);
 }
@@ -185,15 +203,15 @@ std::string with_changed_disks(const std::string& definition, const std::string&
   const pugi::xml_document after = parse_xml(live);
   bool has_changed = false;
   for (const pugi::xpath_node& each :
-       document.select_nodes("domain/devices/disk[@device='disk']")) {
+       document.select_nodes("domain/devices/disk[@device='disk' or not(@device)]")) {
     pugi::xml_node disk = each.node();
     const pugi::xml_node top = same_disk_in(after, disk);
     if (!top || source_of(top) == source_of(disk) ||
         source_of(same_disk_in(before, disk)) != source_of(disk)) {
       continue;
     }
-    disk.attribute("type") = top.attribute("type").value();
-    disk.child("driver").attribute("type") = select_one(top, "driver/@type").c_str();
+    attribute_of(disk, "type") = top.attribute("type").value();
+    attribute_of(child_of(disk, "driver"), "type") = select_one(top, "driver/@type").c_str();
     for (const char* name : {"auth", "source", "backingStore", "encryption"}) {
       disk.remove_child(name);
       disk.append_copy(top.child(name));

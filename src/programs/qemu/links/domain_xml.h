@@ -28,7 +28,11 @@ struct Description {
   static Result<Description> parse(const std::string& text);
   std::string text() const { return live + definition + devices + outside + facts; }
   // Equal for two descriptions that differ only in the size of the balloon, or in security labels.
+  // Both hosts of a move must get the same, whatever their versions.
   uint64_t digest() const;
+  // The same, but it also leaves out all that the guest itself can change, such as its clock's
+  // offset and its CD trays. Those come with the state of its devices.
+  uint64_t digest_of_hosts_part() const;
   // What is to be started. An offer of 0.3's has its real CPU among the facts, if the source's
   // agent is newer, since the digest in its state is of the XML without it.
   Description with_real_cpu() const;
@@ -62,9 +66,8 @@ std::string tpm_file_of(const std::string& xml);
 // feature that the VM really has, and opens the same chains, which are checked like other files.
 std::string as_it_runs(const std::string& live, const std::string& local);
 
-// The definition of a new domain: its live XML, which libvirt has completed with a UUID and its
-// devices' addresses. But each start is to choose a host-model CPU anew, and to look for the
-// optional disks that this one has left out. So those are as in `asked`.
+// The definition of a new domain: the XML that was `asked` for, with the identifiers that libvirt
+// has drawn at random for the `live` one. All else is for each start to settle anew.
 std::string first_definition(const std::string& live, const std::string& asked);
 
 // The definition, but with each disk that has got another source between the two live XMLs, as by a

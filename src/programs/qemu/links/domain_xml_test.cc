@@ -44,6 +44,44 @@ TEST(DomainXml, OnlyMetadataKeepsItsCommentsAndSpacesAndTheDigestIgnoresThem) {
             Description{"<domain><metadata><a><b/></a></metadata></domain>"}.digest());
 }
 
+TEST(DomainXml, ABlankSmbiosEntryKeepsItsSpace) {
+  const std::string xml = "<domain><sysinfo><system><entry> </entry></system></sysinfo></domain>";
+  EXPECT_EQ(Description::parse(xml).value().live, xml);
+}
+
+TEST(DomainXml, AFirstDefinitionIsWhatWasAskedForWithItsDrawnIdentifiers) {
+  const auto domain = [](const std::string& own, const std::string& devices) {
+    return "<domain>" + own + "<devices>" + devices + "</devices></domain>";
+  };
+  const std::string efi = R"(<os firmware="efi"/>)";
+  const std::string card = R"(<interface><mac address="a"/></interface>)";
+  const std::string port = R"(<interface><mac address="b"/><virtualport id="c"/></interface>)";
+  const std::string asked =
+      domain("<genid/>" + efi, "<disk/><interface/><interface><virtualport/></interface>");
+  const std::string live = domain("<uuid>1</uuid><genid>2</genid><os><loader/></os><resource/>",
+                                  "<disk><backingStore/></disk>" + card + port);
+  EXPECT_EQ(first_definition(live, asked),
+            domain("<uuid>1</uuid><genid>2</genid>" + efi, "<disk/>" + card + port));
+}
+
+TEST(DomainXml, ADefinitionThatLibvirtHasYetToCompleteFollowsASnapshot) {
+  const std::string terse =
+      "<domain><devices><disk><source file='/a'/><target dev='vda'/></disk></devices></domain>";
+  const std::string live = with_disk(std::string("<driver type='qcow2'/>") + kOverlay);
+  EXPECT_THAT(select(parse_xml(with_changed_disks(terse, terse, live)), "//driver/@type | //@file"),
+              ElementsAre("qcow2", "/overlay"));
+}
+
+TEST(DomainXml, WhatTheGuestSetsIsNoChangeOfTheHostsPart) {
+  const auto digest = [](const std::string& clock, const std::string& target) {
+    const std::string xml = "<domain><clock offset='variable' " + clock +
+                            "/><devices><disk><target " + target + "/></disk></devices></domain>";
+    return Description{xml}.digest_of_hosts_part();
+  };
+  EXPECT_EQ(digest("adjustment='0'", ""), digest("adjustment='60'", "tray='open'"));
+  EXPECT_NE(digest("", "dev='sda'"), digest("", "dev='sdb'"));
+}
+
 TEST(DomainXml, AUuidIsTheSameHoweverItIsWritten) {
   EXPECT_EQ(uuid_of("<domain><uuid> ABCDEF01222233334444555555555555\n</uuid></domain>"),
             "abcdef01-2222-3333-4444-555555555555");

@@ -180,13 +180,13 @@ Result<> Vm::save(const Description& description) {
   *trailer.mutable_clock() = clock_.pack();
   trailer.set_reboots(status().reboots());
   trailer.set_suspended(status().suspended());
-  trailer.set_domain_digest(description.digest());
+  trailer.set_domain_digest(domain_.offered_digest());
   trailer.mutable_disk_sizes()->Assign(disk_sizes_.begin(), disk_sizes_.end());
   if (const Result<> ended = append_trailer(state, trailer); !ended) return ended;
   saved_state_ = std::move(state);
   qemu_.ask(Request::kForgetCommands);
   saved_disk_sizes_ = disk_sizes_;
-  saved_digest_ = description.digest();
+  saved_digest_ = trailer.domain_digest();
   saved_xml_ = description.live;
   taken_back_ = TakenBack::kNone;
   // It is suspended now, so its UEFI variables would not follow it.
