@@ -46,6 +46,8 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (741)
+## Fixed (740)
+## Fixed (747)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -136,6 +138,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [V1](V01-adopt-damages-the-vm.md) | `ferry vm adopt` damaged the VM, and exited with 0 |
 | [V2](V02-flush-inside-the-stop.md) | a VM on slow storage froze for seconds in its move |
 | [agent-back-from-0-4-reports-a-false-death](agent-back-from-0-4-reports-a-false-death.md) | a guest that was deleted under 0.4 was later reported dead |
+| [agent-configured-qemu-is-small](agent-configured-qemu-is-small.md) | a QEMU with a configuration file counted as 128 MiB |
 | [failed-probe-wipes-a-hypervisors-facts](agent-failed-probe-wipes-a-hypervisors-facts.md) | a host forgot that it can't move VMs in hybrid mode |
 | [host-without-landlock-draws-every-guest](agent-host-without-landlock-draws-every-guest.md) | new model guests all went to the host that could start none |
 | [hung-data-disk-refuses-every-guest](agent-hung-data-disk-refuses-every-guest.md) | a host whose data disk hung could start no program |
@@ -472,9 +475,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-failed-enrolment](libvirt-failed-enrolment.md) | a VM that ran on was announced as lost when its enrolment was interrupted |
 | [libvirt-failed-flush-outlasts-its-source](libvirt-failed-flush-outlasts-its-source.md) | a move never ended once its destination had failed to flush a TPM or UEFI variables |
 | [libvirt-failed-write-passes-for-flushed](libvirt-failed-write-passes-for-flushed.md) | a move completed although its destination had failed to write a TPM's state or UEFI variables |
+| [libvirt-first-definition-is-the-live-xml](libvirt-first-definition-is-the-live-xml.md) | a created VM could later start without its backing file |
 | [libvirt-full-tmp-keeps-the-disks](libvirt-full-tmp-keeps-the-disks.md) | with /tmp full, a VM could not run again after an aborted move |
 | [libvirt-given-back-vm-loses-its-autostart](libvirt-given-back-vm-loses-its-autostart.md) | an enrolled VM lost its autostart if its `ferry-qemu` died as it defined the domain again |
 | [libvirt-guard-holds-a-host-up](libvirt-guard-holds-a-host-up.md) | the guard of a handover hung libvirtd, kept VMs on their host, or outlasted its move |
+| [libvirt-guest-aborts-its-own-move](libvirt-guest-aborts-its-own-move.md) | a guest that set its clock aborted its own move |
+| [libvirt-harmless-settings-are-refused](libvirt-harmless-settings-are-refused.md) | `<defaultiothread>`, or a cached disk for the next boot, kept a VM from moving |
 | [libvirt-host-refuses-its-own-cpu](libvirt-host-refuses-its-own-cpu.md) | a host refused a CPU that it was running |
 | [libvirt-hung-data-disk-strands-a-vm](libvirt-hung-data-disk-strands-a-vm.md) | a real VM could not leave a host whose data disk hung |
 | [libvirt-hung-destination-holds-a-move](libvirt-hung-destination-holds-a-move.md) | a destination whose data disk hung neither took a real VM nor refused it |
@@ -485,7 +491,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-killed-vm-shut-itself-down](libvirt-killed-vm-shut-itself-down.md) | a VM that a signal had killed was said to have shut itself down |
 | [libvirt-late-answer-kills-an-enrolled-vm](libvirt-late-answer-kills-an-enrolled-vm.md) | a libvirtd that restarted while QEMU was slow to obey Ferry ended the VM |
 | [libvirt-lease-is-lost](libvirt-lease-is-lost.md) | a lock manager holds no lease for a VM that Ferry has created or moved |
+| [libvirt-linked-clone-is-refused](libvirt-linked-clone-is-refused.md) | a backing file named by `../` was said to be outside `vm-folders` |
 | [libvirt-live-change-meets-the-stop](libvirt-live-change-meets-the-stop.md) | a live change that libvirt confirms just before the stop is lost in the move |
+| [libvirt-long-chain-wedges-a-vm](libvirt-long-chain-wedges-a-vm.md) | a disk with 26 backing files wedged its VM's `ferry-qemu` for good |
 | [libvirt-long-cut-leaves-a-tpm](libvirt-long-cut-leaves-a-tpm.md) | a destination kept a TPM's state if its source was unheard for a minute |
 | [libvirt-long-xml-silences-a-host](libvirt-long-xml-silences-a-host.md) | a VM with more than 1 MiB of XML had its host's reports refused |
 | [libvirt-lost-vm-loses-cached-writes](libvirt-lost-vm-loses-cached-writes.md) | deleting a lost VM lost what its QEMU had cached |
@@ -530,6 +538,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-running-enrolled-vm-is-shown-as-stopped](libvirt-running-enrolled-vm-is-shown-as-stopped.md) | a running enrolled VM was shown as stopped if libvirtd died inside its handover |
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-saved-definition-not-synced](libvirt-saved-definition-not-synced.md) | a domain was undefined before the copy of its definition was on disk |
+| [libvirt-saved-vm-cannot-be-restored](libvirt-saved-vm-cannot-be-restored.md) | a VM could not be restored after `virsh managedsave`, and Nova then deleted its memory |
 | [libvirt-second-reboot](libvirt-second-reboot.md) | a guest that had ignored one `virsh reboot` could be left off by a second |
 | [libvirt-set-of-pins-takes-reserved-cpus](libvirt-set-of-pins-takes-reserved-cpus.md) | an arriving vCPU that was pinned to a set of CPUs landed on reserved ones |
 | [libvirt-setmem-is-undone](libvirt-setmem-is-undone.md) | a suspended VM's second move undid a `virsh setmem` |
@@ -540,6 +549,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-slow-reboot-stays-off](libvirt-slow-reboot-stays-off.md) | a VM that took over 5 minutes to obey `virsh reboot` was moved, and stayed off |
 | [libvirt-snapshot-at-arrival](libvirt-snapshot-at-arrival.md) | a snapshot just after a move was missing from the definition, or a rollback of it was undone |
 | [libvirt-snapshot-of-the-waiting-copy](libvirt-snapshot-of-the-waiting-copy.md) | a snapshot of a move's waiting copy split the VM from its definition |
+| [libvirt-snapshots-crash-a-vm](libvirt-snapshots-crash-a-vm.md) | ordinary external snapshots crashed a VM under QEMU 7.2 |
 | [libvirt-source-called-dead-can-never-be-emptied](libvirt-source-called-dead-can-never-be-emptied.md) | a source that was wrongly called dead after a failed flush keeps its image |
 | [libvirt-stall-misses-asynchronous-faults](libvirt-stall-misses-asynchronous-faults.md) | under KVM a guest hung for 25 s, and its stall did not grow |
 | [libvirt-stall-with-spare-vcpus](libvirt-stall-with-spare-vcpus.md) | the stall of a VM with room for more vCPUs left out all its waits for pages |
@@ -719,6 +729,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-returning-controller-clears-a-loss](status-returning-controller-clears-a-loss.md) | a controller that had been cut off announced a loss as cleared |
 | [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
 | [status-safe-for-the-boot-before](status-safe-for-the-boot-before.md) | a host was called safe to reboot for a boot that had ended |
+| [status-shown-shutdown-becomes-a-loss](status-shown-shutdown-becomes-a-loss.md) | a VM that was shown as `shut_down` became `lost` when its host rebooted |
 | [status-silent-rack-leaves-out-split-guests](status-silent-rack-leaves-out-split-guests.md) | a silent rack was said to have 0 guests, though split guests needed it |
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |
 | [store-backup-hangs](store-backup-hangs.md) | a backup waited for ever for a member that had just died |
