@@ -10,6 +10,10 @@
 
 **A wrong step.** At first a creation also made the VM unmovable, so a job that met a slow snapshot failed. A handover waits for libvirt's lock, and so never meets one.
 
+**Another.** The check for dropped images at first failed beside a job, so a backup kept a VM stopped after an abort. It now asks `query-block` then, and spoilt bitmaps are mended once the job has ended.
+
+**A second bug behind it.** A handover put its pin down while a snapshot was under way. The snapshot took effect, but failed with `NAME.xml.new: Is a directory`. A handover now waits for libvirt's job before it pins. By reading, a snapshot that begins between the pin and the lock can still fail so, and the definition's file then names the old image. Taking the lock first would close that.
+
 **Not chosen.** `query-jobs` alone would only narrow the gap. `query-block` is safe, but names no node beneath the top one, and gives a file's name in several forms. libvirt's lock can't be taken without a worker and a connection of its own.
 
 **Cost.** libvirt's commands wait for three queries. A Load holds nothing, since the arrival's job keeps changes out, but has one more short query in the blackout. That was not measured.

@@ -61,6 +61,7 @@ Result<> remove(Qmp& qemu, const Place& place) {
 }  // namespace
 
 Result<> BitmapCopies::make(Qmp& qemu) {
+  finish_restoring(qemu);
   const auto all = list(qemu);
   if (!all) return fail(all.error());
   may_exist_ = false;
@@ -76,10 +77,15 @@ Result<> BitmapCopies::make(Qmp& qemu) {
   return {};
 }
 
+void BitmapCopies::finish_restoring(Qmp& qemu) {
+  if (is_put_off_) restore(qemu);
+}
+
 // A failure must not keep the VM stopped. QEMU refuses to use a bitmap that stays spoilt.
 void BitmapCopies::restore(Qmp& qemu) {
   if (!may_exist_) return;
   const auto all = list(qemu);
+  is_put_off_ = !all && all.error() == drives::kHasBlockJob;
   if (!all) return;
   may_exist_ = false;
   for (const auto& [copy, bitmap] : *all) {

@@ -17,9 +17,12 @@ class BitmapCopies {
   // Once QEMU has its disks back. Replaces each spoilt bitmap, and drops the copies. Those note the
   // VM's writes too, so it may run meanwhile.
   void restore(Qmp& qemu);
+  // Call it now and then while the VM runs, since a block job makes restore() wait.
+  void finish_restoring(Qmp& qemu);
 
  private:
   bool may_exist_;
+  bool is_put_off_ = false;
 };
 
 }  // namespace ferry::qemu

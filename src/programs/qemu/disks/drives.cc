@@ -87,7 +87,9 @@ Result<> flush(Qmp& qemu, const std::vector<std::string>& nodes) {
 }
 
 Result<> check_none_dropped(Qmp& qemu) {
-  const Result<Json> listed = list_nodes(qemu);
+  Result<Json> listed = list_nodes(qemu);
+  // A backup may last for ever. This question is safe beside it, and covers every drive's images.
+  if (!listed && listed.error() == kHasBlockJob) listed = qemu.call("query-block");
   if (listed) return {};
   if (!listed.error().ends_with("is ejected")) return fail(listed.error());
   return fail("QEMU has dropped a disk that it could not read: " + listed.error());

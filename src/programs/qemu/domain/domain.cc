@@ -440,6 +440,8 @@ Result<Description> Domain::look(bool ours, bool is_locked) {
   }
   if (!domain) return fail(domain.error());
   if (!ours && was_ours_) {
+    // This waits for a snapshot that is under way, which could not write its definition past a pin.
+    if (!is_locked && libvirt::has_job(*domain)) return fail(kHasJob);
     const Result<> pinned = guard_.pin(*domain, tpm_);
     if (!pinned) return fail(pinned.error());
   }

@@ -392,6 +392,7 @@ Result<Duration> EnrolledVm::tend() {
     if (qemu_.ram().is_held()) std::ignore = qemu_.release(domain_.finder(), long_job_);
     long_job_.reset();
     ram_keeper_.is_running();  // reaps it
+    bitmaps_.finish_restoring(monitor_);
     publish(look());
   }
   const bool may_stay = is_stopped && !runs_in_handover() &&
