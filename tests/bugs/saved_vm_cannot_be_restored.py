@@ -33,11 +33,8 @@ def check():
     restore = lambda: b.libvirt.virsh("restore", FILE) if FILE else virsh("start")
 
     def enrol():
-        until(lambda: "web" in rack.ferry(f"enrol {b.name} --dry-run").text, "its listing", 60)
-        assert (done := rack.ferry(f"enrol {b.name}")).returncode == 0, (
-            done.text,
-            rack.shown("web"),
-        )
+        done = rack.enrol_when_ready("web", b)
+        assert done.returncode == 0, (done.text, rack.shown("web"))
 
     disk = disk_xml(new_disk("web", IN_ITS_KERNEL)).replace("/><source", " cache='none'/><source")
     xml = domain_xml("web", 32, 1, machine="pc", devices=disk)

@@ -51,6 +51,17 @@ class Rack(Fleet):
         assert done.returncode == 0, done.text
         until(lambda: name in host.libvirt.domains("--persistent"), "its definition", 30)
 
+    def enrol_when_ready(self, name, host):
+        """Gives `ferry enrol`'s first answer once the host has described its libvirt and listed that domain."""
+
+        def answer():
+            if name not in self.ferry(f"enrol {host.name} --dry-run").text:
+                return None
+            done = self.ferry(f"enrol {host.name}")
+            return None if "yet to hear from its libvirt" in done.text else done
+
+        return until(answer, "its host to be ready", 90)
+
     def shift(self, name, to, timeout_s=25):
         """Moves a VM. Returns "", or why it did not move."""
         done = self.ferry(f"migrate {name} --to {to.name} --timeout {timeout_s}")
