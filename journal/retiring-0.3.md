@@ -24,6 +24,6 @@ The package finds an old `ferry-qemu` by searching each guest's `/proc/PID/exe` 
 | **bits of one integer, from a C++ enum** | chosen: one line for each, and six bytes or fewer at first. There is room for 63 |
 
 ## Old data
-Building an old release only to make a store costs CI minutes in every run. So each release ran one small fleet once, and its disks are kept, at about 70 KB each.
+Building an old release only to make a store costs CI minutes in every run. So a release runs one small fleet once, and its disks are kept in `tests/integration/old_data`, at about 70 KB each.
 The test compares every record of the store byte for byte, and then what the API says with what that release said. It can't cover a guest that still runs, which only the previous release's live tests do.
 Its first form expected the open hosts to be open after a restore. They are not, since a host that was down during a restore comes back cordoned.
