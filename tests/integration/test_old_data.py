@@ -74,7 +74,12 @@ def check_store(release, source):
 
     fleet.start()
     states = lambda: {vm["state"] for vm in old_data.items_of(fleet, "vms")}
-    until(lambda: states() == {"lost"}, "the power cut's losses", 60)
+    # After a restore only a host's own note proves a death, and the older agents made none.
+    is_unproven = source == "backup" and release.startswith(("0.2-", "0.3-", "0.4.0-"))
+    expected = {"lost", "presumed_lost"} if is_unproven else {"lost"}
+    until(lambda: states() == expected, "the power cut's losses", 60)
+    for job in told["jobs"]:  # none named a mode, but 0.3 showed the default as if it had
+        job["request"].pop("mode", None)
     assert "; ".join(differences(fleet, told)) == ""
     was_open, is_open = (
         {host["id"] for host in hosts if host["state"] == "in_service"}
