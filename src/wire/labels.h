@@ -18,6 +18,9 @@ using Labels = google::protobuf::RepeatedPtrField<std::string>;
 // and every guest a name.
 Result<> check_labels(const Labels& labels);
 
+// The key of one label that guests can share: no value, no comma, and none of Ferry's own.
+bool is_label_key(std::string_view text);
+
 // Sorted, and checked. `remove` lists keys.
 Result<Labels> change_labels(const Labels& old, const Labels& set, const Labels& remove);
 
@@ -34,6 +37,8 @@ struct Labelled {
 // A selector is a comma-separated list of terms, which must all hold: KEY=VALUE, KEY!=VALUE, KEY
 // (the label exists) or !KEY. The empty selector matches everything.
 Result<> check_selector(std::string_view selector);
+// Also refuses one that asks for a rack or a cell, which guests lack, or for two values of a label.
+Result<> check_guest_selector(std::string_view selector);
 bool selects(std::string_view selector, const Labelled& subject);
 // For a subject of which only the built-in labels are known. Nothing, if they don't decide it.
 std::optional<bool> selects_unlabelled(std::string_view selector, const Labelled& subject);
