@@ -573,3 +573,7 @@ Where a script's bug needed something that only the older release lacked, the sc
 | the rules of `./dev promises` | all eleven excuses for a `mixed` fleet are gone |
 | `HostsDownInARack.TheShareThatRelease3ReadsIsWithinTheLimit` | nothing writes that form now. The test builds it, and demands the same readings |
 | `PatchEnd.AnAgentOfRelease3IsWaitedForUntilItRestarts`, `test_an_agent_tells_what_a_vm_of_the_last_release_has_left_behind` | deleted with their subjects, an agent and a `ferry-qemu` of 0.3 |
+## A crawl after a hybrid move's handover
+`tests/lab/check/crawl.py` passed any stretch that ended after a hybrid move's handover, since the logged count left out pages that arrive again.
+It now judges each stretch that begins after the handover, by the new count `pages_installed`. Every other stretch is judged as before, with the same limits.
+The one stretch that spans the handover is still not judged. This has had no independent check yet.

@@ -37,15 +37,24 @@ def _calm_windows(history, recovery):
 
 
 def _most_pages(migration, began, ended):
-    """Progress is logged in steps, so this counts from the step before to the step after."""
-    steps = migration.of("progress")
-    before = [line["data_pages_arrived"] for line in steps if line["time"] <= began][-1:]
-    during = [line["data_pages_arrived"] for line in steps if began < line["time"] <= ended]
-    after = [line["data_pages_arrived"] for line in steps if line["time"] > ended][:1]
+    """After pre-copy some pages arrive a second time, which only `pages_installed` counts. Agents
+    of release 0.4 don't log that."""
+    if migration.has("precopy_started") and migration.first("started") < ended:
+        if began < migration.first("started"):
+            return math.inf  # the last passes send little by right
+        lines = migration.of("progress", "flowing")
+        return _growth(lines, "pages_installed", began, ended)
+    return _growth(migration.of("progress"), "data_pages_arrived", began, ended)
+
+
+def _growth(lines, field, began, ended):
+    """A count is logged in steps, so this goes from the step before to the step after."""
+    steps = sorted((line for line in lines if field in line), key=lambda line: line["time"])
+    before = [line[field] for line in steps if line["time"] <= began][-1:]
+    during = [line[field] for line in steps if began < line["time"] <= ended]
+    after = [line[field] for line in steps if line["time"] > ended][:1]
     counts = (before or [0]) + during + after
-    # After pre-copy some pages arrive a second time, and the logged count leaves those out.
-    recopying = migration.has("precopy_started") and migration.first("started") < ended
-    if not after or recopying or any(a > b for a, b in itertools.pairwise(counts)):
+    if not after or any(a > b for a, b in itertools.pairwise(counts)):
         return math.inf
     return counts[-1] - counts[0]
 

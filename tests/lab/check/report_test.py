@@ -165,6 +165,18 @@ def test_a_crawl_is_no_resume_unless_a_cap_or_the_link_explains_it(story, cap_mb
     assert report["ok"] == ok == all("only crawled" not in s for s in report["violations"])
 
 
+@pytest.mark.parametrize("pages_per_s, ok", [(400, False), (4000, True)])
+def test_a_crawl_after_a_handover_counts_pages_that_arrive_again(story, pages_per_s, ok):
+    story.log(100.6, "precopy_started")
+    story.log(100.9, "progress", data_pages=25600, data_pages_arrived=25600, pages_installed=25600)
+    story.fault("cut", "r1", 102, 105)
+    story.resume(103, 105.1)
+    for step in range(1, 25):
+        story.log(105 + step, "flowing", 2, pages_installed=25600 + pages_per_s * step)
+    report = story.finish(130, epoch=2)
+    assert report["ok"] == ok == all("only crawled" not in s for s in report["violations"])
+
+
 @pytest.mark.parametrize("was_hit_too", [False, True])
 def test_a_resume_while_a_reset_is_still_landing(story, was_hit_too):
     story.fault("reset", "r1", 102, 102.01)
