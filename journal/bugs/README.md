@@ -46,6 +46,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (750)
+## Fixed (742)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -780,7 +781,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
 | [black-hole-for-bulk-lanes-is-never-left](transport-black-hole-for-bulk-lanes-is-never-left.md) | a split guest stayed on a path that dropped its bulk lanes' large packets |
 | [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
+| [transport-crawl-on-a-long-round-trip](transport-crawl-on-a-long-round-trip.md) | after an outage, a move stayed slow on a far path or behind a deep queue |
 | [transport-late-host-keeps-a-hung-stream](transport-late-host-keeps-a-hung-stream.md) | a pre-copy that waited for its turn could stay on a hung stream for ever |
+| [transport-rare-loss-makes-a-link-lossy](transport-rare-loss-makes-a-link-lossy.md) | one needless retransmission had a sound link treated as lossy |
 | [restart-forgets-a-moves-route](transport-restart-forgets-a-moves-route.md) | a restarted destination dialled only what its first order had named |
 | [transport-return](transport-return.md) | after a few outages of the main network, a pre-copy took over 10 s to resume |
 | [slow-forwarders-are-never-replaced](transport-slow-forwarders-are-never-replaced.md) | a split guest took turns among three slow forwarders |

@@ -60,10 +60,10 @@ The scene that crawled takes cores from everything on the machine, so it needs o
 If it still crawls, the best lead is the window of 600 ms.
 
 ## Beside other traffic in a deep queue
-**Open.** A full run of the suite at `7fa6011f` failed on the hybrid case of `deep-queue-after-a-cut.json`.
+**Fixed** since, with [the crawl on far paths](transport-crawl-on-a-long-round-trip.md). A full run of the suite at `7fa6011f` failed on the hybrid case of `deep-queue-after-a-cut.json`.
 
 **How it showed.** The first move was given up as too slow, and the second went to the host that receives the eight cross flows. The link was mended at 40.3 s. That pre-copy had only 257 pages at 44.7 s, and ran at 18 to 33 Mbit/s from about 49 s. So its first 10 s came to 10.19 Mbit/s, where 11.11 were due. The guest was not harmed.
 
 **Cause.** This is inferred from those times, since the records have no ration or pace. A ration lasts 4 s from its last loss, which fits the late start. The cross flows fill the queue of 800 ms meanwhile, and the move then stays slow behind it.
 
-**What was tried.** It did not repeat in eight runs of these programs, or four of `7c57dfa2`'s, whose jobs took 41 to 53 s, against 79. No fix has been tried. The case has no excuse, so it may fail the suite again.
+**What was tried.** It did not repeat in eight runs of these programs, or four of `7c57dfa2`'s, whose jobs took 41 to 53 s, against 79.

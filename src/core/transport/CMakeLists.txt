@@ -1,6 +1,6 @@
 ferry_library(ferry_transport
-  answer_queue.cc budget.cc forwarding.cc overwork.cc pacer.cc path_finder.cc path_proof.cc patience.cc pinger.cc
-  ration.cc rations.cc turns.cc window.cc
+  answer_queue.cc budget.cc flight.cc forwarding.cc overwork.cc pacer.cc path_finder.cc path_proof.cc patience.cc
+  pinger.cc ration.cc rations.cc turns.cc window.cc
   LINKS ferry_wire)
 
 ferry_test(transport_test

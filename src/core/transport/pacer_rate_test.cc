@@ -239,6 +239,73 @@ TEST(PacerRate, DoesNotStarveBehindAQueueThatDipsButNeverEmpties) {
   }
 }
 
+// A flow that only its pace and its window limit, on a path of this round trip. Gives the bytes a
+// second of its last round trip.
+double run_on_a_long_path(Host& host, Duration duration, Duration round_trip, Duration least) {
+  std::deque<Time> asked_at;
+  Time may_send_at = host.now;
+  for (const Time end = host.now + duration; host.now < end; host.now += 100us) {
+    for (; !asked_at.empty() && asked_at.front() + round_trip <= host.now; asked_at.pop_front()) {
+      host.pacer.on_answer(kFetchBytes, host.now);
+      host.answer(round_trip - least, least);
+    }
+    const uint64_t window = std::max<uint64_t>(host.pacer.window_pages(), 8) * kPageBytes;
+    if (host.now < may_send_at || (asked_at.size() + 1) * kFetchBytes > window) continue;
+    asked_at.push_back(host.now);
+    may_send_at = host.now + from_seconds(kFetchBytes / std::min(host.rate(), 25e6));
+  }
+  return static_cast<double>(asked_at.size() * kFetchBytes) / to_seconds(round_trip);
+}
+
+TEST(PacerRate, AFlowThatResumesOnAFarPathSoonFillsIt) {
+  Host host;
+  host.pacer.share().on_resumed(host.now);
+  EXPECT_GT(run_on_a_long_path(host, 3s, 150ms, 150ms), 20e6);
+  EXPECT_EQ(host.pacer.lane_pace(1, host.now).congestion_control, "bbr");
+}
+
+TEST(PacerRate, AFlowThatResumesBehindADeepQueueStartsAfreshSoonAfterItsRation) {
+  Host host;
+  host.pacer.share().on_resumed(host.now);
+  EXPECT_GT(run_on_a_long_path(host, 7500ms, 300ms, kLeastRoundTrip), 20e6);
+  const Pace pace = host.pacer.lane_pace(1, host.now);
+  EXPECT_EQ(pace.congestion_control, "reno");
+  EXPECT_EQ(pace.fresh_starts, 1);
+  host.answer(300ms, kLeastRoundTrip, true);
+  EXPECT_EQ(host.pacer.lane_pace(1, host.now).congestion_control, "cubic");
+
+  host.run(1s, 25e6);
+  EXPECT_LT(host.rate(), 50e6) << "the queue has gone, so the flow is paced again";
+}
+
+TEST(PacerRate, AThinLinksQueueDoesNotLeaveAFlowToTcp) {
+  Host host;
+  for (int answer = 0; answer < 100; ++answer) {
+    host.now += 160ms;
+    host.answer(120ms, kLeastRoundTrip, answer % 5 == 0);
+    ASSERT_LT(host.rate(), 200e6);
+  }
+}
+
+TEST(PacerRate, OnlyLossesThatWouldSlowRenoMakeALinkLossy) {
+  const auto is_lossy = [](double rate, int ms_between_losses, Duration round_trip) {
+    Host host;
+    bool was_ever = false;
+    for (int ms = 1; ms <= 3000; ++ms) {
+      host.now += 1ms;
+      const auto bytes = static_cast<uint64_t>(std::min(host.rate(), rate) / 1000);
+      const uint64_t lost = ms % ms_between_losses == 0 ? 1448 : 0;
+      host.pacer.on_sample(1, {bytes, lost, round_trip, round_trip}, host.now);
+      was_ever |= host.pacer.lane_pace(1, host.now).congestion_control == "bbr";
+    }
+    return was_ever;
+  };
+  EXPECT_FALSE(is_lossy(5e9, 500, 100us));
+  EXPECT_FALSE(is_lossy(500e6, 500, 100us));
+  EXPECT_TRUE(is_lossy(100e6, 2, 100us));
+  EXPECT_TRUE(is_lossy(100e6, 500, 20ms));
+}
+
 TEST(PacerRate, ClimbsBackWhateverHappenedBefore) {
   for (uint32_t seed = 0; seed < 300; ++seed) {
     std::mt19937 random(seed);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/transport/flight.h"
+
 namespace ferry::transport {
 namespace {
 
@@ -32,10 +34,14 @@ constexpr double kSlowStart = 1.5;
 constexpr double kMostAhead = 3;  // of what is delivered
 // Losses are reported late, and those of one flood must not be answered twice.
 constexpr Duration kBetweenCuts = 200ms;
+constexpr Duration kOutage = 1s;          // of silence, which is longer than between heartbeats
+constexpr Duration kTimeToTell = 1500ms;  // each lane's longest timeout, and a round trip
+constexpr double kLeastSendingTime = 1e-3;
 
 }  // namespace
 
 void Ration::expect_crowd(Time now) {
+  sampled_at_ = now;  // new lanes have lost nothing in the outage
   if (rate(now)) return;
   rationed_ = Rationed{kFirstRate, now + kLifetime};
   period_.reset();
@@ -53,7 +59,11 @@ bool Ration::is_calm(Time now) const {
 
 void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) {
   if (!period_) period_ = Period{now};
-  const auto lost = static_cast<double>(sample.lost_bytes);
+  const bool is_far = sample.least_round_trip > kLongestRoundTrip;
+  const bool is_excused = follows_an_outage(now) && is_far && sample.lost_bytes > 0;
+  if (is_excused && rate(now)) rationed_->until = now + kLifetime;
+  const auto lost = static_cast<double>(is_excused ? 0 : sample.lost_bytes);
+  if (is_far) period_->far_round_trip = sample.least_round_trip;
   period_->delivered_bytes += static_cast<double>(sample.delivered_bytes);
   period_->lost_bytes += lost;
   if (sample.round_trip > sample.least_round_trip + kQueue) period_->lost_in_a_queue += lost;
@@ -65,6 +75,12 @@ void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) 
   const double bytes = period_->delivered_bytes + period_->lost_bytes;
   if (bytes < (is_spotless ? kPageBytes : kLeastPeriodBytes) && length < kLongCalm / 2) return;
   end_period(*std::exchange(period_, Period{now}), migrations, now);
+}
+
+bool Ration::follows_an_outage(Time now) {
+  const Time before = std::exchange(sampled_at_, now).value_or(now);
+  if (now > before + kOutage) outage_told_at_ = now + kTimeToTell;
+  return now < outage_told_at_;
 }
 
 // Stray losses would otherwise renew a ration for ever, and keep it from growing.
@@ -103,7 +119,11 @@ void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
     const bool is_calm = !lost_at_ || now > *lost_at_ + kLongCalm;
     const double wanted =
         std::max(rate + kGainPerSecond * seconds, is_calm ? rate * kSlowStart : 0);
-    rate = std::clamp(kMostAhead * delivered, rate, wanted);
+    const double sending = seconds - to_seconds(period.far_round_trip);
+    const double shown = period.far_round_trip > 0ns
+                             ? period.delivered_bytes / std::max(sending, kLeastSendingTime)
+                             : delivered;
+    rate = std::clamp(kMostAhead * shown, rate, wanted);
   }
   if (!lost_at_) migrations = std::max(migrations, kLeastCrowd);
   if (rationed_->rate > kAmpleRate * migrations) rationed_.reset();

@@ -12,6 +12,9 @@ namespace ferry::transport {
 // rate from the losses on all of its lanes, and spaces all of its answers, faults included, to that
 // rate (answer_queue.h). This is Swift's pacing below one packet a round trip, done for a whole
 // host.
+//
+// On a far path (flight.h) it gets too few round trips to recover from a wrong cut. So there, an
+// outage's losses only prolong it, and the time that an answer spends on its way is not counted.
 class Ration {
  public:
   // A migration resumes, perhaps among a crowd and on a link that has lost most of its speed.
@@ -34,8 +37,10 @@ class Ration {
     double delivered_bytes = 0;
     double lost_bytes = 0;
     double lost_in_a_queue = 0;
+    Duration far_round_trip{};  // the path's, if it is far
   };
 
+  bool follows_an_outage(Time now);
   bool is_stray(const Period& period, Time now);
   void end_period(const Period& period, uint32_t migrations, Time now);
 
@@ -43,6 +48,8 @@ class Ration {
   std::optional<Period> period_;
   std::optional<Time> lost_at_;
   Time cut_at_;
+  std::optional<Time> sampled_at_;
+  Time outage_told_at_;              // by then, TCP has reported the last outage's losses
   double stray_bytes_ = 0;           // may yet be lost, and be no sign of overload
   std::optional<Time> heavy_since_;  // every period since has had heavy loss
 };

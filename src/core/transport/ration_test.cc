@@ -84,6 +84,38 @@ TEST(Ration, StrayLossesDoNotKeepItAliveOnceTheLinkIsMended) {
   EXPECT_FALSE(ration.rate(now));
 }
 
+// One page in each round trip. Gives how long the ration then lasts.
+Duration outlast(Ration& ration, Time now, Duration round_trip) {
+  const Time began = now;
+  while (ration.rate(now)) {
+    now += round_trip + 200us;
+    ration.on_sample({kPageBytes, 0, round_trip, round_trip}, 1, now);
+  }
+  return now - began;
+}
+
+TEST(Ration, AFarPathIsRationedForAsFewAnswersAsANearOne) {
+  constexpr Time kStart{1000s};
+  Ration ration;
+  ration.expect_crowd(kStart);
+  EXPECT_LT(outlast(ration, kStart, 150ms), 10 * 150ms);
+}
+
+TEST(Ration, OnAFarPathOnlyLossesThatFollowNoOutageLowerIt) {
+  for (const Duration between : {3000ms, 600ms}) {
+    Time now{1000s};
+    Ration ration;
+    ration.expect_crowd(now);
+    for (int loss = 0; loss < 10; ++loss) {
+      now += between;
+      ration.on_sample({kPageBytes, 4 * kPageBytes, 160ms, 150ms}, 1, now);
+      ASSERT_TRUE(ration.rate(now));
+    }
+    EXPECT_EQ(ration.is_needed(now), between < 1s);
+    EXPECT_EQ(outlast(ration, now, 150ms) < 10 * 150ms, between > 1s);
+  }
+}
+
 TEST(Ration, AHealthyLinkIsRationedOnlyForAMoment) {
   constexpr Time kStart{1000s};
   Ration ration;

@@ -1,0 +1,36 @@
+# transport-crawl-on-a-long-round-trip: after an outage, a move stayed slow on a far path or behind a deep queue
+
+**Fixed.**
+
+**Found by.** Flaps on a path of 150 ms, and [a failed run of the suite](transport-crawl.md#beside-other-traffic-in-a-deep-queue).
+
+**How it showed.** Once the far path had healed, a move got 3 to 10 Mbit/s of 200, and a split guest lost up to 80 s for 30 s of flaps. Beside eight flows in a queue of 800 ms, a pre-copy got 10 Mbit/s of its 111.
+The lab passed the split guest's run, since `crawl.py` [exempted a hybrid move after its handover](../replaced-checks.md#a-crawl-after-a-hybrid-moves-handover).
+
+**Cause.** There were four.
+1. The pacer believed no round trip over 50 ms. So its window was too small for the rate, and the rate may exceed what is delivered only by half. At 150 ms it never left the least window of 8 pages.
+2. Behind a deep queue, the pacer yields until that queue has stood for one or two beats, and then climbs by a quarter in each round trip.
+3. An outage or a thin spell leaves Reno's slow start with a threshold of a few packets. Beyond it, Reno adds one packet in each round trip, which is 3 Mbit/s a second at 100 ms. This is what failed the suite.
+4. On a far path, each flap's losses lowered the ration, down to a page a second. With one answer in each round trip it could not grow again, and held the move for 5 s after the heal.
+
+**Fix.** A flow whose round trip is long [is left to TCP](../../docs/internals/congestion.md#long-round-trips), with a new slow start. On a far path, a ration ignores an outage's losses, and the time that an answer spends on its way.
+On a near path the ration is unchanged, so that storms on thin links are as they were.
+
+| one run each, on a busy machine | before | left to TCP | and the ration, and CUBIC |
+| --- | --- | --- | --- |
+| a split guest at 150 ms, in post-copy: lost time, s | 79.6 | 42.7 | 38.2 |
+| the same in hybrid mode | 65.5, 70.1 and 38.6 | 40.7 | 36.5 |
+| a calm guest there: from the heal to 40 Mbit/s, s | never within 10 | 8 | 5 |
+| no fault, 1 GiB on 1 Gbit/s at 150 ms: the job, s | 49 and 53 | 32 | |
+| beside four flows in a queue of 100 ms: share; lost time, s | 0.3; 30.5 and 34.5 | 0.57 and 0.51; 32.5 and 27.4 | 0.88; 14.8 |
+| a thin spell with eight flows on the move's own path: the job in post-copy, s | 86.9 | 24.5 | |
+| the same in hybrid mode | over 120 | 52.0 | |
+
+**Wrong guesses.** We first blamed only the ration, which outlives a mend by 4 s. The next draft began a new slow start only after a ration. But the ration often ends during the thin spell, so a run of `deep-queue-after-a-cut` still climbed from 6 to 30 Mbit/s in 9 s.
+Another draft kept the old ration for a host with over four moves, to spare the resumes below. They took 5.0 and 6.5 s, and a move crawled, so it was undone.
+
+**Test.** `flaps-on-a-far-path.json`, and unit tests of the pacer and the ration with `Far` or `DeepQueue` in their names. `report_test.py` has the lab's stricter check.
+
+**Cost.** On a long round trip, TCP fills the queue, so a fault at 150 ms waits up to 75 ms longer. A move that is left to TCP keeps a deep queue filled if the other traffic goes.
+With `storm-thinnest` at 150 ms, the slowest resumes took 6.6 s in hybrid mode and 7.2 in post-copy, against 4.6 and 4.4 before. But no move crawled, as some had, and the jobs took 51 and 35 s, against 83 and 51.
+Without BBR in the kernel, the third cause remains.
