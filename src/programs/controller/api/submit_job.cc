@@ -204,20 +204,20 @@ class Submission : public std::enable_shared_from_this<Submission> {
 
   // Another request with this key may be on its way to other cells.
   void reserve_id() {
-    Reservation::make(call_->parts, "job:" + whole_.id(),
-                      sha256(whole_.request().SerializeAsString()),
-                      [this, self = shared_from_this()](const Result<Reservation>& made) {
-                        if (!made) return call_->refuse(503, made.error());
-                        reservation_ = *made;
-                        Question question;
-                        question.set_job(whole_.id());
-                        leaders_.ask_all(question, then(&Submission::take_rivals));
-                      });
+    call_->parts.reservations.make(
+        "job:" + whole_.id(), sha256(whole_.request().SerializeAsString()),
+        [this, self = shared_from_this()](const Result<Reservation>& made) {
+          if (!made) return call_->refuse(503, made.error());
+          reservation_ = *made;
+          Question question;
+          question.set_job(whole_.id());
+          leaders_.ask_all(question, then(&Submission::take_rivals));
+        });
   }
 
   void take_rivals(const std::vector<Answer>& answers) {
     const bool is_taken = !is_ours(job_parts_in(answers));
-    may_have_rival_ = is_taken || (reservation_ && reservation_->has_rival()) ||
+    may_have_rival_ = is_taken || (reservation_ && reservation_->has_rival) ||
                       std::ranges::any_of(answers, &Answer::has_error);
     if (!may_have_rival_) return submit();
     release_id();
@@ -227,7 +227,9 @@ class Submission : public std::enable_shared_from_this<Submission> {
   }
 
   void release_id() {
-    if (reservation_) reservation_->release(call_->parts, Reservation::Scope::kOwn, [] {});
+    if (reservation_) {
+      call_->parts.reservations.release(*reservation_, Reservations::Scope::kOwn, [] {});
+    }
     reservation_.reset();
   }
 
