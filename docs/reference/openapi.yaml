@@ -9,6 +9,7 @@ info:
     exception: if two jobs race for hosts in several cells, the loser may be left behind as cancelled,
     and so may the part of a job that an earlier 503 had started, if its repeat is refused.
     A request that may have been overtaken by a later one also gets a 503 (controller.md, Late requests).
+    A 503 with `busy` has surely not taken effect: wait for its Retry-After, and send it again (controller.md, Overload).
     A change whose body has a key that its route does not take gets a 400.
     Times are Unix seconds. A field that does not apply is left out.
 security:
@@ -411,7 +412,7 @@ components:
       description: "400 malformed, 401 no token, 403 too low a role, 404, 405, 409 not in this state, 413, 422 can't be done, 503"
       content:
         application/json:
-          schema: {type: object, required: [error], properties: {error: {type: string}}}
+          schema: {type: object, required: [error], properties: {error: {type: string}, busy: {type: boolean, description: "With 503: the controller has too many changes, and did not begin this one"}}}
 
   schemas:
     Page:

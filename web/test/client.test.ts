@@ -63,3 +63,14 @@ test("a double press makes its change, and is not said to have changed nothing",
   expect(((await first) as ApiError).upshot("resume")).toBe("");
   expect(new ApiError(409, "it has ended").upshot("resume")).toBe("Nothing changed.");
 });
+
+test("a change that a busy controller turns away is sent again with its key", async () => {
+  const keys: (string | null)[] = [];
+  vi.stubGlobal("fetch", async (path: string, init: RequestInit) => {
+    if (path === "/healthz") return new Response("ok", { headers: { "Ferry-Clock": "1" } });
+    if (keys.push(new Headers(init.headers).get("Idempotency-Key")) > 1) return new Response("{}");
+    return new Response(JSON.stringify({ error: "c0 is busy", busy: true }), { status: 503 });
+  });
+  await post("/hosts/h0/cordon", {}, "key");
+  expect(keys).toEqual(["key", "key"]);
+});

@@ -1,2 +1,2 @@
-ferry_library(ferry_request_rules reservation_batches.cc LINKS ferry_base)
-ferry_test(requests_test reservation_batches_test.cc LINKS ferry_request_rules)
+ferry_library(ferry_request_rules admission.cc reservation_batches.cc LINKS ferry_base)
+ferry_test(requests_test admission_test.cc reservation_batches_test.cc LINKS ferry_request_rules)

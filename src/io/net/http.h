@@ -51,6 +51,9 @@ class HttpReply {
   virtual void keep_place(const std::string& holder) = 0;
 
   virtual bool is_open() const = 0;
+  // Whether the client has closed its end, which is_open() shows only after a write. It may have
+  // closed just the half that sends. Only on the server's loop.
+  virtual bool has_client_left() = 0;
 };
 
 }  // namespace ferry::net

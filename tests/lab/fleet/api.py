@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import random
 import select
 import ssl
 import threading
@@ -13,6 +14,7 @@ from tests.lab.plan.topology import API_PORT
 
 _CONNECT_TIMEOUT_S = 0.5
 ANSWER_TIMEOUT_S = 5
+_PATIENCE_WHEN_BUSY_S = 60
 
 
 class Api:
@@ -29,7 +31,18 @@ class Api:
 
     def call(self, method, path, body=None, headers=None):
         """(status, answer) of the first controller that can answer, or (None, the last trouble)."""
-        trouble = "no controller runs"
+        deadline = time.monotonic() + _PATIENCE_WHEN_BUSY_S
+        while True:
+            troubles = []
+            if answered := self._try_each(method, path, body, headers, troubles):
+                return answered
+            # A busy controller has done nothing. After any other trouble, the caller must decide.
+            all_are_busy = troubles and all("busy" in trouble for trouble in troubles)
+            if not all_are_busy or time.monotonic() > deadline:
+                return None, troubles[-1] if troubles else "no controller runs"
+            time.sleep(1 + random.SystemRandom().random() / 2)  # Retry-After is 1
+
+    def _try_each(self, method, path, body, headers, troubles):
         for controller in sorted(self._controllers, key=lambda c: c is not self._preferred):
             if not controller.undisturbed:
                 continue
@@ -47,8 +60,8 @@ class Api:
             if status not in (None, 503):
                 self._preferred = controller
                 return status, answer
-            trouble = answer
-        return None, trouble
+            troubles.append(answer)
+        return None
 
     def get(self, path):
         status, answer = self.call("GET", path)

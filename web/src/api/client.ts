@@ -3,15 +3,18 @@ import type { Listing, Page } from "./types";
 
 const PATIENCE_MS = 8000;
 const MOST_CONNECTIONS = 6; // that a browser keeps to one server
+const MOST_BUSY_TRIES = 8;
+const REST_WHEN_BUSY_MS = 1000; // as Retry-After says
 const SUPERSEDED = "a later request has taken its place";
 export const MISTYPED_TOKEN =
   "That is not a token: it has a character such as a curly quote or an invisible space.";
 
 export class ApiError extends Error {
-  /** `status` is 0 if nothing answered. */
+  /** `status` is 0 if nothing answered. A controller that is `busy` has not acted on this copy. */
   constructor(
     readonly status: number,
     message: string,
+    readonly busy = false,
   ) {
     super(message);
   }
@@ -43,7 +46,7 @@ async function request<Answer>(path: string, init: RequestInit): Promise<Answer>
   } catch {
     throw new ApiError(0, "the controller does not answer");
   }
-  if (!response.ok) throw new ApiError(response.status, answer.error);
+  if (!response.ok) throw new ApiError(response.status, answer.error, answer.busy === true);
   return answer;
 }
 
@@ -72,12 +75,13 @@ const latestChanges = new Map<string, symbol>(); // by subject
  * A request on a connection that was idle while its subject changed looks like a late one, and is
  * refused. We are still waiting for it, so it is sent again, unless this tab has asked for
  * another change of that subject since: a new date would let it undo that one. Every copy has
- * the same key, since the browser too repeats a request whose connection breaks.
+ * the same key, since the browser too repeats a request whose connection breaks. A request that a
+ * busy controller turns away is sent again in the same way, after a rest.
  */
 export async function post<Answer>(path: string, body = {}, key = newKey()) {
   const [subject, turn] = [path.slice(0, path.lastIndexOf("/")), Symbol()];
   latestChanges.set(subject, turn);
-  for (let tries = 1; ; tries++) {
+  for (let lateTries = 0, busyTries = 0; ; ) {
     const date = await dated();
     if (latestChanges.get(subject) !== turn) throw new ApiError(409, SUPERSEDED);
     try {
@@ -87,8 +91,12 @@ export async function post<Answer>(path: string, body = {}, key = newKey()) {
         headers: { "Content-Type": "application/json", "Idempotency-Key": key, ...date },
       });
     } catch (error) {
-      const overtaken = error instanceof ApiError && error.message.includes("overtaken this one");
-      if (!overtaken || tries > MOST_CONNECTIONS) throw error;
+      if (!(error instanceof ApiError)) throw error;
+      if (error.busy && ++busyTries < MOST_BUSY_TRIES) {
+        await new Promise((wake) => setTimeout(wake, REST_WHEN_BUSY_MS * (1 + Math.random() / 2)));
+      } else if (!error.message.includes("overtaken this one") || ++lateTries > MOST_CONNECTIONS) {
+        throw error;
+      }
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 #include <thread>
 
 #include "base/clock.h"
@@ -12,6 +13,7 @@ namespace ferry::cli {
 namespace {
 
 constexpr Duration kRestBetweenRounds = 250ms;
+constexpr Duration kRestWhenBusy = 1s;  // as Retry-After says
 constexpr Duration kLongestSilence = 16s;
 constexpr Duration kStreamSilenceLimit = 3s;  // a stream sends an empty line every second
 constexpr Duration kHostSilenceLimit = 4s;    // a leader may have to ask the host itself
@@ -42,6 +44,18 @@ bool is_about_the_fleet(const HttpResponse& response) {
 std::string error_in(const HttpResponse& response) {
   const std::string said = text(parse_json(response.body).value_or(nullptr), "error");
   return said.empty() ? fmt::format("HTTP status {}", response.status) : said;
+}
+
+// The controller has turned the request away without acting on it.
+bool is_busy(const HttpResult& response) {
+  return response && response->status == 503 &&
+         flag(parse_json(response->body).value_or(nullptr), "busy");
+}
+
+// Of uneven length, so that clients which were refused together don't return together.
+Duration rest_when_busy() {
+  std::random_device random;
+  return kRestWhenBusy + std::uniform_int_distribution(0, 500)(random) * 1ms;
 }
 
 Json answer_in(const HttpResponse& response) {
@@ -107,11 +121,13 @@ HttpResponse Api::send(HttpRequest request, bool& earlier_may_have_acted) {
   while (true) {
     std::vector<std::string> reasons;
     size_t untrusted = 0;
+    bool is_any_busy = false;
     for (size_t tried = 0; tried < controllers.size(); ++tried) {
       bool was_sent = false;
       const auto response = send_to(controllers[preferred_], request, was_sent);
       const bool is_answered = response && response->status < 500;
-      earlier_may_have_acted |= is_answered ? response->was_resent : was_sent;
+      is_any_busy |= is_busy(response);
+      earlier_may_have_acted |= is_answered || is_busy(response) ? response->was_resent : was_sent;
       if (is_answered) return *response;
       const std::string why = response ? error_in(*response) : response.error();
       untrusted += response.failed_as(HttpFailure::kUntrusted);
@@ -128,7 +144,7 @@ HttpResponse Api::send(HttpRequest request, bool& earlier_may_have_acted) {
     // slow.
     request.silence_limit = std::min({request.silence_limit * 2, kLongestSilence,
                                       std::max(request.silence_limit, deadline - now())});
-    std::this_thread::sleep_for(kRestBetweenRounds);
+    std::this_thread::sleep_for(is_any_busy ? rest_when_busy() : kRestBetweenRounds);
   }
 }
 

@@ -81,6 +81,14 @@ const std::vector<Route>& routes() {
   return table;
 }
 
+// What stops work is never held up, since that work may be the overload. A viewer can change
+// nothing, and must not take an operator's place.
+bool waits_its_turn(const Route& route, const User& user) {
+  const bool stops_work = route.path.ends_with("/pause") || route.path.ends_with("/cancel") ||
+                          route.path.ends_with("/abort");
+  return route.method != "GET" && !stops_work && user.role != Role::kViewer;
+}
+
 // What stands in the path for "{id}", or "" if the pattern has none.
 std::optional<std::string> match(std::string_view pattern, std::string_view path) {
   constexpr std::string_view kHole = "{id}";
@@ -138,7 +146,7 @@ void backdate(net::HttpRequest& request) {
 
 }  // namespace
 
-void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> reply) const {
+void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> reply) {
   const std::string path = request.target.path;
   if (auto file = dashboard_file(request)) return reply->send(std::move(*file));
 
@@ -171,7 +179,9 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
                                              *id, *user, std::move(request), std::move(reply));
     call->is_token_in_doubt = is_token_in_doubt;
     const auto checked = check_parameters(route, *call);
-    return checked ? route.handler(call) : call->refuse(400, checked.error());
+    if (!checked) return call->refuse(400, checked.error());
+    return waits_its_turn(route, *user) ? entrance_.enter(call, route.handler)
+                                        : route.handler(call);
   }
   if (methods.empty()) return reply->send(error_response(404, "there is nothing at " + path));
   const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "io/net/monitoring.h"
 #include "programs/controller/api/call.h"
+#include "programs/controller/api/entrance.h"
 
 namespace ferry::controller {
 
@@ -14,11 +15,12 @@ class Router {
   Router(const ApiParts& parts, net::Monitoring monitoring)
       : parts_(parts), monitoring_(std::move(monitoring)) {}
 
-  void handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> reply) const;
+  void handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> reply);
 
  private:
   const ApiParts& parts_;
   const net::Monitoring monitoring_;
+  Entrance entrance_{parts_.loop};
   const Time started_at_ = now();
 };
 
