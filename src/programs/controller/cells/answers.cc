@@ -77,6 +77,17 @@ bool is_new_fleet(const Answer::Absence& all) {
   return all.has_heard_a_host() && !all.predates_store();
 }
 
+// These include the named hosts. A host's view costs far more than a look at its name.
+std::vector<api::Host> candidates_for(const fleet::Cell& cell, const std::set<std::string>& names) {
+  const std::string& name = *names.begin();
+  if (names.size() > 1 || name == "all") return cell.hosts();
+  std::vector<api::Host> hosts = cell.hosts({.rack = name});
+  for (api::Host& host : cell.hosts({.host = name})) {
+    if (host.rack() != name) hosts.push_back(std::move(host));
+  }
+  return hosts;
+}
+
 void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& answer) {
   const api::JobRequest& request = question.request();
   add(answer.mutable_jobs(), cell.job(JobId(question.job()), {.limit = 0}));
@@ -89,7 +100,7 @@ void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& a
 
   const std::set<std::string> names(request.hosts().begin(), request.hosts().end());
   std::set<std::string> known;
-  for (const api::Host& host : cell.hosts()) {
+  for (const api::Host& host : candidates_for(cell, names)) {
     bool named = false;
     for (const std::string& name : {host.id(), host.rack(), std::string("all")}) {
       if (!names.contains(name)) continue;

@@ -47,7 +47,15 @@ class Leaders {
     std::unique_ptr<net::Timer> deadline;
   };
 
-  void ask_by_its_clock(const std::string& cell, Question question, OnAnswer on_answer);
+  struct ClockReading {
+    Time asked_at;
+    Duration lead;  // of the leader's clock over ours
+    uint64_t term = 0;
+  };
+
+  void ask_by_its_clock(const std::string& cell, Term term, Question question, OnAnswer on_answer);
+  void ask_by(const ClockReading& clock, const std::string& cell, Question question,
+              OnAnswer on_answer);
   void ask_up_to(const std::string& name, Question question, OnAnswers on_answers);
   std::vector<Question> for_each_cell(const Question& question) const;
   Result<net::ChannelPtr> channel_to(const std::string& address);
@@ -60,6 +68,7 @@ class Leaders {
   uint64_t last_id_ = 0;
   std::map<uint64_t, Pending> pending_;
   std::map<std::string, net::ChannelPtr> channels_;
+  std::map<std::string, ClockReading> clocks_;  // the latest, by cell
 };
 
 }  // namespace ferry::controller
