@@ -1,6 +1,10 @@
 """What the reproducers about many changes at once share."""
 
-from store_scenes import *
+import subprocess
+
+from fleet import until
+from tests.integration.rigs.control_plane import ControlPlane
+from tests.lab import sandbox, system
 
 
 class Plane(ControlPlane):

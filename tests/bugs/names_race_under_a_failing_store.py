@@ -6,9 +6,13 @@ carried out. With `mixed` one controller is of the previous release.
 
 import collections
 import itertools
+import signal
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from control_scenes import *
+from control_scenes import Plane
+from fleet import main, until
 from tests.integration.rigs import previous_release
 
 CELLS = "abcd"

@@ -6,9 +6,14 @@ With `gone` the further clients hang up, and the leader is thawed in time for th
 """
 
 import itertools
+import json
 import select
+import signal
+import sys
+import time
 
-from control_scenes import *
+from control_scenes import Plane
+from fleet import main, until
 
 PLACES, LONGEST_WAIT_S = 128, 0.6
 STOPS = ["/v1/jobs/j/pause", "/v1/jobs/j/cancel", "/v1/migrations/m/abort"]

@@ -81,7 +81,7 @@ const latestChanges = new Map<string, symbol>(); // by subject
 export async function post<Answer>(path: string, body = {}, key = newKey()) {
   const [subject, turn] = [path.slice(0, path.lastIndexOf("/")), Symbol()];
   latestChanges.set(subject, turn);
-  for (let lateTries = 0, busyTries = 0; ; ) {
+  for (let lateTries = 0, busyTries = 0; ;) {
     const date = await dated();
     if (latestChanges.get(subject) !== turn) throw new ApiError(409, SUPERSEDED);
     try {
