@@ -48,6 +48,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 ## Fixed (752)
 ## Fixed (750)
 ## Fixed (741)
+## Fixed (742)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -168,6 +169,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-older-leader-overlooks-a-uid](api-older-leader-overlooks-a-uid.md) | a leader of 0.4.0 overlooked the uid of a VM that was to start again |
 | [api-one-key-starts-two-jobs](api-one-key-starts-two-jobs.md) | two requests with one key both started |
 | [api-overload-is-never-refused](api-overload-is-never-refused.md) | under overload, changes time out and are carried out anyway |
+| [api-receipt-before-its-change](api-receipt-before-its-change.md) | a key's receipt was stored before its change |
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |
 | [api-repeat-has-no-receipt](api-repeat-has-no-receipt.md) | the repeats of an enrolment, and of a change that had found nothing to do, were carried out |
 | [api-repeat-misses-its-guest](api-repeat-misses-its-guest.md) | the repeat of a change got 404 once its guest had gone, or changed a namesake |
