@@ -7,7 +7,8 @@
 **Cause.** The term came from the cell's answer, and the name from what the controller knew once *every* cell had answered. If one cell was slow, another could change its leader in between.
 The rule for P19 knew that, and passed over the names in all answers that took 0.1 s or more. The list of what the check lets pass did not say so.
 
-**Fix.** The name is that of the leader to which the question went, and it is shown only if that leader's term is the answer's.
+**Fix.** The name is that of the controller which gave the answer.
+A first fix showed a name only if the asking controller knew it under the answer's term. So a leader that had just been elected again was shown with no name.
 The rule now judges slow answers too, except those of a controller that may run an earlier release. A new lie changes the leader in the slowest answers.
 
-**Test.** `status_pairs_a_new_leader_with_an_old_term`.
+**Test.** `status_pairs_a_new_leader_with_an_old_term` and `status_omits_a_reelected_leader`.

@@ -45,6 +45,7 @@ class Leaders {
     std::string address;  // empty if it is led here
     OnAnswer on_answer;
     std::unique_ptr<net::Timer> deadline;
+    std::string leader;
   };
 
   struct ClockReading {
