@@ -14,4 +14,4 @@ A confirmation counts only if it carries another member's id.
 A list of two or more addresses is taken as it is, since an operator may have chosen those routes.
 If a store of one member grows, up to a second passes before answers need confirming.
 
-**Test.** `one_store_address_skips_the_second_member`, also with `twice`.
+**Test.** `one_store_address_skips_the_second_member`, also with `twice`. With `closed` it checks that the log still says why that address does not answer, which the first fix had hidden.

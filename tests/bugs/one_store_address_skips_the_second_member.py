@@ -1,8 +1,10 @@
 """A controller whose `--store` has one address takes that member's word, though the store has three.
 
 With `twice` it is given that address two times, so the member would confirm its own answers.
+With `closed` nothing listens there, and its log must say why the store is away.
 """
 
+import re
 import sys
 import urllib.request
 
@@ -22,9 +24,18 @@ def transactions_at(store, names):
     )
 
 
+def hides_the_reason(plane):
+    plane.start_controllers("c0", members="127.0.0.1:9")
+    outages = lambda: re.findall(".*store_away.*", plane.log("c0").read_text())
+    first = until(outages, "it to miss the store", 60)[0]
+    return None if re.search("connect|Deadline", first) else f"it gives no reason: {first}"
+
+
 def check():
     system.run("ip", "link", "set", "lo", "up")
     plane = ControlPlane(sandbox.ROOT, {"h0": ("r", "a")})
+    if "closed" in sys.argv:
+        return hides_the_reason(plane)
     store, api = plane.store, plane.client("c0")
     store.start()
     store.wait_until_whole()
