@@ -30,7 +30,7 @@ Link = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 @dataclass
 class Outcome:
     name: str | None  # of the guest that it asked for
-    verdict: str  # "confirmed", "busy", "silent" or another status
+    verdict: str  # "confirmed", "busy", "silent", "hung_up" or another status
     took_s: float
     ended_at: float
 
@@ -91,8 +91,8 @@ class Changes(run.Bench):
             path, body = self.request(kind)
             try:
                 verdict = await asyncio.wait_for(self.ask(links[index], path, body), PATIENCE_S)
-            except (TimeoutError, OSError, EOFError):
-                verdict = "silent"
+            except (TimeoutError, OSError, EOFError) as error:
+                verdict = "silent" if isinstance(error, TimeoutError) else "hung_up"
                 links[index][1].transport.abort()
                 links[index] = await self.connect(index)
             now = time.monotonic()

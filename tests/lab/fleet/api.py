@@ -37,9 +37,9 @@ class Api:
             if answered := self._try_each(method, path, body, headers, troubles):
                 return answered
             # A busy controller has done nothing. After any other trouble, the caller must decide.
-            all_are_busy = troubles and all("busy" in trouble for trouble in troubles)
-            if not all_are_busy or time.monotonic() > deadline:
-                return None, troubles[-1] if troubles else "no controller runs"
+            doubts = [trouble for trouble in troubles if "busy" not in trouble]
+            if doubts or not troubles or time.monotonic() > deadline:
+                return None, (doubts or troubles or ["no controller runs"])[-1]
             time.sleep(1 + random.SystemRandom().random() / 2)  # Retry-After is 1
 
     def _try_each(self, method, path, body, headers, troubles):

@@ -138,7 +138,11 @@ HttpResponse Api::send(HttpRequest request, bool& earlier_may_have_acted) {
     const auto why = fmt::format("{}", fmt::join(reasons, "; "));
     if (!may_have_arrived) throw CommandError{Exit::kUsage, why};
     if (now() >= deadline) {
-      throw CommandError{Exit::kUnreachable, "no controller could answer: " + why};
+      // A busy controller speaks only of the copy that it was sent.
+      const bool misleads = is_any_busy && earlier_may_have_acted;
+      throw CommandError{Exit::kUnreachable,
+                         "no controller could answer: " + why +
+                             (misleads ? "; but another try may have been carried out" : "")};
     }
     // The time limit starts short, to skip a frozen controller quickly, and doubles in case all are
     // slow.

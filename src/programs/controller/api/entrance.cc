@@ -20,13 +20,16 @@ void run(const Entrance::Handler& handler, const CallPtr& call) {
 
 void Entrance::enter(CallPtr call, const Handler& handler) {
   waiting_[++last_id_] = {std::move(call), &handler};
-  admission_.handle_arrived(last_id_, now());
-  poll(last_id_);
+  const Time moment = now();  // just one, or a stall in between would count as a wait in line
+  admission_.handle_arrived(last_id_, moment);
+  poll(moment, last_id_);
 }
 
-void Entrance::poll(Id newcomer) {
-  const requests::Admission::Verdicts verdicts = admission_.poll(now());
-  if (const auto next = admission_.next_poll_at()) timer_.after(*next - now(), [this] { poll(); });
+void Entrance::poll(Time moment, Id newcomer) {
+  const requests::Admission::Verdicts verdicts = admission_.poll(moment);
+  if (const auto next = admission_.next_poll_at()) {
+    timer_.after(*next - moment, [this] { poll(now()); });
+  }
   for (const Id id : verdicts.refused) waiting_.extract(id).mapped().call->refuse_as_busy();
   for (const Id id : verdicts.admitted) {
     const Waiting next = std::move(waiting_.extract(id).mapped());
@@ -41,7 +44,7 @@ void Entrance::poll(Id newcomer) {
 void Entrance::leave(Id id) {
   loop_.post([this, id] {
     admission_.handle_ended(id);
-    poll();
+    poll(now());
   });
 }
 

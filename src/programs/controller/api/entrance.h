@@ -29,7 +29,7 @@ class Entrance {
   };
 
   // `newcomer` is the one that has not waited, if any.
-  void poll(Id newcomer = 0);
+  void poll(Time moment, Id newcomer = 0);
   void leave(Id id);
 
   net::EventLoop& loop_;
