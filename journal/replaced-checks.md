@@ -552,7 +552,11 @@ These are weaker than they should be:
 
 ## The rule for P19 judges slow answers
 `terms_rise` ignored the leader's name in every answer that took 0.1 s or more, which hid [a bug](bugs/status-pairs-a-new-leader-with-an-old-term.md).
-It now does so only for a controller that may run an earlier release, so it judges all that it did before, and more. It has had no independent review.
+It now does so only for a controller that may run an earlier release, so it judges all that it did before, and more.
+
+**Independent review: as strict, and stricter.** An answer is now excused only if it was slow *and* its controller may be old, which is a subset of the old excuse, and the rest of the rule is unchanged.
+Only a mixed run records releases, so other runs excuse nothing. A real record (seed 69, 169 answers, 10 of them slow) passed the rule, and both of its lies were caught.
+
 ## Mixed fleets run the last programs of 0.4
 0.3 and 0.4.0 no longer run beside these programs, and CI builds only `3ba5b251`. Every test that ran one of those two now runs `3ba5b251` in its place, with the same assertions, except as listed here. **None of this has had its independent check yet.**
 Where a script's bug needed something that only the older release lacked, the script now shows only that the two releases work together. The code that reads what 0.4.0 stored is still there, and so are its unit tests.
