@@ -17,15 +17,21 @@ Nothing bounded those queues. With 768 clients that waited 10 s each, 2,286 requ
 
 The three parts of the last row were not measured apart, nor was the index of jobs' ends, which came with the first. The survey's part is within the noise.
 A lone creation was 7 ms slower after the first step, and a lone label is up to 9 ms slower now. No cause was found, and each figure rests on only 20 to 40 requests.
+Side by side on a loaded machine, with about 90 labels a run, the old controller took 105 and 105 ms, and the new one 112 and 105. So the difference is not established.
 
 With 768 clients the rate was 974, 951 and 892, and 3 to 5% of the requests were refused. With 2,304 it was 926, 863 and 880, and about half were. The slowest refusal took 779 ms, and no request went unanswered.
-On a machine with three times as many runnable threads as cores, and a delay line that dropped packets, 2,304 clients left 935 requests unanswered for 10 s. That was not repeated with the longer line.
+On a machine with three times as many runnable threads as cores, and a delay line that dropped packets, 2,304 clients left 935 requests unanswered for 10 s.
+The lost packets are the likely cause. On such a machine, with 240 hosts, the slowest refusal took 1.2 s if the line dropped nothing, 1.6 s if it dropped 200 packets, and 6.3 s if it dropped 21,000.
+That is about what TCP needs for five retries, and a sixth would pass 10 s. None of those three runs left a request unanswered. The benchmark had also counted a broken connection as silence, and now tells them apart.
 
 ## Admission
 - **A line with a deadline, and not a refusal at once.** A burst that fits in 0.6 s is served without a round of retries.
 - **A count of places, and not only the age of the oldest change.** One job may retry for 8 s during an election, which would have closed the door to all. Age only lowers the places from 128 to 64, once over a quarter of the changes are slow. Neither number was tuned.
 - **Refusal comes only before the handler.** That is what makes `busy` certain, with no thought about any handler's steps.
 - **A client's leaving counts only while it waits in line.** A client may close just its sending half, so it is still sent the refusal. A change that has begun is short, since the places are few, and the fence keeps it from undoing a later one.
+
+## What a review found
+The first batches of receipts could [store a receipt before its change](bugs/api-receipt-before-its-change.md). The table was measured before that was fixed.
 
 ## The absence that need not wait
 [An experiment](experiments/changes-with-fewer-waits.patch) let every "no such guest" skip the cell's write. That is wrong if the write erases that guest, or is the first to account for a host, since the next leader could contradict it.
