@@ -552,7 +552,7 @@ BUGS = [
         [
             fleet(
                 "jobs/soak.cc",
-                "job.status->waiting_guests > 0 && !host.watch.suits_no_guest",
+                "job.status->waiting_guests > 0 && !host.plan.suits_no_guest",
                 "false",
             ),
             fleet(
