@@ -581,3 +581,11 @@ Where a script's bug needed something that only the older release lacked, the sc
 `tests/lab/check/crawl.py` passed any stretch that ended after a hybrid move's handover, since the logged count left out pages that arrive again.
 It now judges each stretch that begins after the handover, by the new count `pages_installed`. Every other stretch is judged as before, with the same limits.
 The one stretch that spans the handover is still not judged. This has had no independent check yet.
+
+## A saved VM's restore needs an enrolment again
+The fix that let a host restore a saved VM by itself broke P97, and [was taken back](bugs/libvirt-saved-vm-cannot-be-restored.md) before any release. P97 has the words that it had in 0.4.
+
+| the check | what changed |
+| --- | --- |
+| `saved_vm_cannot_be_restored` | it demands the same, and is an expected failure |
+| its `file`, `reboot` and `enrolled` | they demanded that restore, and went with it. `twin`, `twin file` and `twin enrolled` demand that no second copy runs, and `deleted` that the memory outlasts a refusal |

@@ -31,13 +31,14 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
-## Partly fixed (10)
+## Partly fixed (11)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [cells-shared-guest-is-listed-twice](cells-shared-guest-is-listed-twice.md) | a guest was listed twice for good after one end of its move had changed cells |
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
+| [libvirt-saved-vm-cannot-be-restored](libvirt-saved-vm-cannot-be-restored.md) | a VM could not be restored after `virsh managedsave`, and Nova then deleted its memory |
 | [libvirt-storage-blip-kills-a-vm-that-goes-back](libvirt-storage-blip-kills-a-vm-that-goes-back.md) | a second of failed reads in a handover ended the source's QEMU, or a disk |
 | [rolls-faulty-switch-halts-a-roll-later](rolls-faulty-switch-halts-a-roll-later.md) | a roll halted for a switch that it had seen fail without the patch |
 | [rolls-slow-uplink-fails-a-sound-host](rolls-slow-uplink-fails-a-sound-host.md) | a slow uplink failed a sound canary |
@@ -45,7 +46,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (754)
+## Fixed (753)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -538,7 +539,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-running-enrolled-vm-is-shown-as-stopped](libvirt-running-enrolled-vm-is-shown-as-stopped.md) | a running enrolled VM was shown as stopped if libvirtd died inside its handover |
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-saved-definition-not-synced](libvirt-saved-definition-not-synced.md) | a domain was undefined before the copy of its definition was on disk |
-| [libvirt-saved-vm-cannot-be-restored](libvirt-saved-vm-cannot-be-restored.md) | a VM could not be restored after `virsh managedsave`, and Nova then deleted its memory |
 | [libvirt-second-reboot](libvirt-second-reboot.md) | a guest that had ignored one `virsh reboot` could be left off by a second |
 | [libvirt-set-of-pins-takes-reserved-cpus](libvirt-set-of-pins-takes-reserved-cpus.md) | an arriving vCPU that was pinned to a set of CPUs landed on reserved ones |
 | [libvirt-setmem-is-undone](libvirt-setmem-is-undone.md) | a suspended VM's second move undid a `virsh setmem` |

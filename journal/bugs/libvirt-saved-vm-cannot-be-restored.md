@@ -1,24 +1,28 @@
 # libvirt-saved-vm-cannot-be-restored: a VM could not be restored after `virsh managedsave`, and Nova then deleted its memory
 
-**Fixed.** Found by a model that ran Nova 26 on the lab's libvirt.
+**Partly fixed.** The memory is kept, but the restore still needs an enrolment. Found by a model that ran Nova 26 on the lab's libvirt.
 
 **How it showed.** Nova suspended and resumed a VM that Ferry had moved. The resume failed, and Nova's clean-up removed the saved state.
 
 **Cause.** The saved XML names `ferry-emulator`, which refuses every start that no enrolment awaits.
 
-**Fix.** libvirt's hook may filter the XML of a restore. Ferry's gives the domain the stock emulator if this host has its managed save, or if its last run here ended in a save. The hook notes that on the disk as the domain stops, and removes the note when it next starts here. It leaves the XML alone while an enrolment waits. A `ferry-qemu` whose VM has just been saved may still listen, so it has a second socket that says that it awaits nothing.
+**Fix.** As a restore begins, libvirt's hook makes a second link to the managed save. It removes that once the domain has run on this host. So whoever removes the save after a refusal destroys nothing.
+
+**A fix that was taken back.** At first the hook gave the domain the stock emulator if it had been saved on this host. Every restore then worked, even after a reboot. But the host never hears that the VM has been enrolled and started elsewhere, so its `virsh start`, or an autostart, made a second copy. 0.4 refuses that, and P97 promises it. The cases `twin` and `twin file` now hold the hook to it.
 
 **Not chosen.**
 
 | design | why not |
 | --- | --- |
-| a keeper that lets `ferry-emulator` go on, as for reverts | It would not outlast a reboot, and `libvirt-guests` saves VMs for just that. |
-| rewriting the saved XML once the VM has ended | A quick restore comes first, and the path of a `virsh save` is unknown. |
-| allowing a restore wherever the domain is defined | A stale definition and an old file would run a VM that has moved away. |
-| keeping the guest, and its memory, until the restore | It is the only one that keeps the name taken. But the host would not be empty, and a reboot would lose the guest. |
+| allowing the restore if the disks are unchanged and unlocked | A copy of the disks, a network disk or a mount without locks shows neither. |
+| a hook that runs `ferry vm enrol` | It needs an admin's token on each host. An enrolment also calls libvirt, which a hook must not wait for. |
+| a keeper that lets `ferry-emulator` go on, as for reverts | It knows no more of other hosts, and would not outlast a reboot. |
+| keeping the guest, and its memory, until the restore | The host would not be empty, and a reboot would lose the guest. |
 
-**Cost.** The restored VM is an unknown domain until `ferry enrol` takes it back. And P97 has an exception now: the host does not hear if an operator starts the saved VM afresh elsewhere, so a restore after that makes a second copy, unless the disks' locks prevent it. To close that, the leader would have to tell the old host of such a start.
+**What would be sound.** The leader records that the guest is saved on that host. Before it lets the name start elsewhere, that host must have given up its right to restore, on its disk, or be fenced. That changes the protocol.
 
-**Not tested.** libvirt 11.3, whose status file must still name the job when the hook runs. If it does not, only `virsh restore` of a plain save stays refused.
+**An older gap.** A VM that was enrolled as it ran, and has not moved, still runs under the stock emulator, and its saved XML says so. libvirt restores that without asking Ferry, even after a fresh start elsewhere. The programs of 0.4 do the same: `twin enrolled` ran two copies with them too. The hook could refuse it, but then a resume that works today would fail for all such VMs. The record in the leader would close this too.
 
-**Test.** `saved_vm_cannot_be_restored`, also `file`, `reboot`, `awaited` and `enrolled`.
+**Not tested.** libvirt 11.3, and Nova itself with the link.
+
+**Test.** `saved_vm_cannot_be_restored` with `deleted`, `awaited`, `twin` and `twin file`. With no argument, and with `twin enrolled`, it is an expected failure.

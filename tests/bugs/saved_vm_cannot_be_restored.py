@@ -1,13 +1,15 @@
 """A VM that Ferry has moved is suspended as Nova does it, by `virsh managedsave`. ferry-emulator refuses to restore it.
 
-    file      it is saved by `virsh save`. No other host may restore that file, and nor may this one once the VM has left
-    reboot    its host loses power before the restore, and has no agent then
+    deleted   the saved state is removed after that refusal, as Nova does. It must still come back from the hook's link
     awaited   it is enrolled for that restore, and so must come straight back under Ferry
-    enrolled  it was enrolled as it ran, and has not moved
+    twin      it is started afresh on another host, so the old one must refuse, and keep its memory (P97)
+    file      (with `twin`) it is saved by `virsh save`
+    enrolled  (with `twin`) it was enrolled as it ran, and has not moved
 """
 
 import shutil
 import sys
+from pathlib import Path
 
 from fleet import until, within
 from in_its_kernel import IN_ITS_KERNEL
@@ -19,6 +21,7 @@ from tests.lab import system
 from tests.lab.linux.domain import disk_xml, domain_xml
 
 FILE = STORAGE / "saved" if "file" in sys.argv else None
+KEPT = Path("/var/lib/libvirt/qemu/save/web.save.kept")
 REFUSAL = "is Ferry's domain, and may be running on another host"
 
 
@@ -31,52 +34,61 @@ def check():
         host.libvirt.start()
     virsh = lambda command, *words: b.libvirt.virsh(command, "web", *words)
     restore = lambda: b.libvirt.virsh("restore", FILE) if FILE else virsh("start")
+    is_kept = (b.libvirt.folder / KEPT.relative_to("/")).exists
 
-    def enrol():
-        done = rack.enrol_when_ready("web", b)
+    def enrol(host):
+        until(lambda: rack.shown("web")[0] == "shut_down", "Ferry to notice", 60)
+        done = rack.ferry(f"vm enrol web --host {host.name} --libvirt {host.libvirt.uri}")
         assert done.returncode == 0, (done.text, rack.shown("web"))
 
     disk = disk_xml(new_disk("web", IN_ITS_KERNEL)).replace("/><source", " cache='none'/><source")
+    if "twin" in sys.argv:  # or its lock would refuse in Ferry's place
+        disk = disk.replace("</disk>", "<shareable/></disk>")
     xml = domain_xml("web", 32, 1, machine="pc", devices=disk)
     if "enrolled" in sys.argv:
         assert b.libvirt.virsh("define", rack.file(xml)) == virsh("start") == ""
-        enrol()
+        assert (done := rack.enrol_when_ready("web", b)).returncode == 0, done.text
     else:
         rack.launch(xml, a)
         assert not (why := rack.shift("web", b, 60)), why
+        until(lambda: "web" not in a.libvirt.domains(), "its old copy to end", 60)
     until(lambda: virsh("domstate") == "running", "libvirt to show it", 60)
-    uid = rack.get("vms/web")["uid"]
-
+    uid, definition = rack.get("vms/web")["uid"], rack.file(virsh("dumpxml", "--inactive"))
     until(lambda: (virsh("save", FILE) if FILE else virsh("managedsave")) == "", "the save", 60)
-    if FILE and REFUSAL not in (said := a.libvirt.virsh("restore", FILE)):
-        return f"another host does not refuse to restore it: {one_line(said)}"
-    if {"reboot", "awaited"} & set(sys.argv):
-        until(lambda: rack.shown("web")[0] == "shut_down", "Ferry to notice", 60)
+
+    if "twin" in sys.argv:
+        assert a.libvirt.virsh("define", definition) == ""
+        enrol(a)
+        assert (said := a.libvirt.virsh("start", "web")) == "", said
+        until(lambda: rack.shown("web")[:2] == ("running", a.name), "its fresh start", 60)
+        if REFUSAL not in (said := restore()):
+            assert virsh("domstate") == a.libvirt.virsh("domstate", "web") == "running", said
+            return "its old host restores it, and it runs on two hosts"
+        is_there = FILE.exists() if FILE else "web" in b.libvirt.domains("--with-managed-save")
+        return None if is_there else "the refusal has removed its saved state"
+
     if "awaited" in sys.argv:
-        done = rack.ferry(f"vm enrol web --host {b.name} --libvirt {b.libvirt.uri}")
-        assert done.returncode == 0, (done.text, rack.shown("web"))
-    power_on = b.power_off() if "reboot" in sys.argv else None
-    if power_on:
-        b.libvirt.start()
-    if said := restore():
+        enrol(b)
+    said = restore()
+    if "deleted" in sys.argv:
+        assert REFUSAL in said, said
+        assert virsh("undefine", "--managed-save") == ""
+        if not is_kept():
+            return "its saved memory is gone"
+        assert b.libvirt.virsh("define", definition) == ""
+        enrol(b)
+        said = b.libvirt.virsh("restore", KEPT)
+    if said:
         return f"it can't be restored: {one_line(said)}"
     if (state := virsh("domstate", "--reason")) != "running (restored)":
         return f"it is {state}"
-    if power_on:
-        power_on()
-
-    if "awaited" in sys.argv:
-        if not within(60, lambda: rack.shown("web")[0] == "running"):
-            return f"its enrolment did not take it: {rack.shown('web')}"
-    else:
-        until(lambda: rack.shown("web")[0] == "shut_down", "Ferry to notice", 60)
-        enrol()
+    if is_kept():
+        return "its saved memory is still kept"
+    if not within(60, lambda: rack.shown("web")[0] == "running"):
+        return f"its enrolment did not take it: {rack.shown('web')}"
     assert rack.get("vms/web")["uid"] == uid
     if why := rack.shift("web", a, 90):
         return f"it does not move again: {why}"
-    until(lambda: "web" not in b.libvirt.domains(), "its old copy to end", 60)
-    if FILE and REFUSAL not in (said := restore()):
-        return f"the host that it has left does not refuse to restore it: {one_line(said)}"
 
 
 run(check)

@@ -19,10 +19,6 @@ inline sockaddr_un rendezvous_for(const std::string& domain) {
 constexpr const char* kOwnRamSuffix = "+own-ram";
 constexpr char kAsksForOwnRam = 'r';
 
-// Likewise, for a ferry-qemu that has had its VM, and so waits for no restore. libvirt's hook looks
-// for both names: see deploy/libvirt/qemu-hook.
-constexpr const char* kTakenSuffix = "+taken";
-
 inline ucred peer_of(int socket) {
   ucred peer{.uid = ~0U};
   socklen_t size = sizeof peer;

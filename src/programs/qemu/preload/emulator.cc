@@ -3,8 +3,7 @@
 //
 // If none waits, it refuses. This upholds promise 1 against libvirt: no `virsh start`, `restore` or
 // `migrate`, and no autostart, can run a copy of the VM that no agent knows of. Only a revert may
-// go on without an image: see own_ram.h. A VM that was saved on this host is restored without this
-// program: see deploy/libvirt/qemu-hook.
+// go on without an image: see own_ram.h.
 
 #include <fcntl.h>
 #include <fmt/format.h>
