@@ -558,8 +558,8 @@ It now does so only for a controller that may run an earlier release, so it judg
 Only a mixed run records releases, so other runs excuse nothing. A real record (seed 69, 169 answers, 10 of them slow) passed the rule, and both of its lies were caught.
 
 ## Mixed fleets run the last programs of 0.4
-0.3 and 0.4.0 no longer run beside these programs, and CI builds only `3ba5b251`. Every test that ran one of those two now runs `3ba5b251` in its place, with the same assertions, except as listed here. **None of this has had its independent check yet.**
-Where a script's bug needed something that only the older release lacked, the script now shows only that the two releases work together. The code that reads what 0.4.0 stored is still there, and so are its unit tests.
+0.3 and 0.4.0 no longer run beside these programs, and CI builds only `3ba5b251`. Every test that ran one of those two now runs `3ba5b251` in its place, with the same assertions, except as listed here.
+Where a script's bug needed something that only the older release lacked, the script now shows only that the two releases work together. The code that reads what 0.4.0 stored is still there.
 
 | the check | what changed |
 | --- | --- |
@@ -577,6 +577,20 @@ Where a script's bug needed something that only the older release lacked, the sc
 | the rules of `./dev promises` | all eleven excuses for a `mixed` fleet are gone |
 | `HostsDownInARack.TheShareThatRelease3ReadsIsWithinTheLimit` | nothing writes that form now. The test builds it, and demands the same readings |
 | `PatchEnd.AnAgentOfRelease3IsWaitedForUntilItRestarts`, `test_an_agent_tells_what_a_vm_of_the_last_release_has_left_behind` | deleted with their subjects, an agent and a `ferry-qemu` of 0.3 |
+
+**An independent check, by a model,** compared what each stage collects before and after, read each change, and ran the 36 reproducers that are marked `previous` and the mixed tests of the stage `parallel` once.
+No test vanished but those in the table, and each row is as strict as it was, or went with its subject. `enrolment_that_outlasts_a_downgrade_never_moves` still passes if libvirt refuses the start, as it did.
+But six scripts that the table does not name had become weaker. `3ba5b251` lacks the flaws that they needed, and we were wrong to think that unit tests covered the code which makes up for those.
+
+| the script | what now demands its verdict |
+| --- | --- |
+| `canary_cancelled_under_0_4_is_trusted`, `canary_proven_under_0_4_stays_untried`, `roll_resumed_under_0_4_is_held_for_ever`, `upgrade_clears_a_bad_patch` | one test each in `older_leaders_test.cc`, on records as 0.4.0 left them. All four fail if `update_harm` and `update_untried_levels` do nothing |
+| `agent_back_from_0_4_reports_a_false_death` | the script itself, which now leaves the agent's notes as 0.4.0 did. It finds the false death if their sign stays |
+| `vm_started_again_on_an_older_agent` | `StoppedVm.IsNotStartedAgainByAnAgentThatLacksTheFeature` |
+
+Two more are weaker, and stay so: `trial_changes_a_job_under_a_leader_of_0_4`, and the early end of `label_is_called_saved_too_soon`. Each needs a running program of 0.4.0, which may no longer run beside these.
+So no test reaches the line of `try_fences` that passes over a leader without that feature.
+
 ## A crawl after a hybrid move's handover
 `tests/lab/check/crawl.py` passed any stretch that ended after a hybrid move's handover, since the logged count left out pages that arrive again.
 It now judges each stretch that begins after the handover, by the new count `pages_installed`. Every other stretch is judged as before, with the same limits.

@@ -46,7 +46,7 @@ ferry_test(fleet_test
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
   jobs/confirmed_test.cc jobs/put_off_test.cc jobs/weekend_test.cc
   observe/clones_test.cc
-  jobs/blocked_hosts_test.cc
+  jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
   planner/planner_test.cc planner/full_cells_test.cc
   cell_test.cc

@@ -430,6 +430,13 @@ TEST_F(StoppedVm, StartsAgainOnlyOnceAndOnlyByItsUid) {
   EXPECT_EQ(start_on("r0h1").error().code(), api::Reply::Error::conflict);
 }
 
+TEST_F(StoppedVm, IsNotStartedAgainByAnAgentThatLacksTheFeature) {
+  rig.hosts["r0h1"].self.clear_census();  // such a model host announces none
+  rig.run(1s);
+  EXPECT_THAT(start_on("r0h1").error().message(), HasSubstr("can't start a VM again"));
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+}
+
 TEST_F(StoppedVm, KeepsItsUidAndLabelsThroughAStartThatFails) {
   rig.hosts.power_off(rig.hosts["r0h1"]);
   EXPECT_EQ(start_on("r0h1").vm().state(), api::Vm::creating);
