@@ -28,4 +28,4 @@ Building an old release only to make a store costs CI minutes in every run. So a
 The test compares every record of the store byte for byte, and then what the API says with what that release said. It can't cover a guest that still runs, which only the previous release's live tests do.
 Its first form expected the open hosts to be open after a restore. They are not, since a host that was down during a restore comes back cordoned.
 With 0.3's data it made two more wrong guesses: 0.3 showed a mode that a job had not named, and its agents left no proof of a guest's death for a restored store.
-The archive of 0.2 has yet to be made. Until then only 0.2's store and backup are tested, in `test_store_releases.py`.
+The archive of 0.2 has yet to be made. One try, with 0.2's programs on an overloaded machine, wrote nothing in 100 s, and its cause is not known. Until then only 0.2's store and backup are tested, in `test_store_releases.py`.
