@@ -1,6 +1,7 @@
 #include "wire/labels.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 namespace ferry::wire {
@@ -16,6 +17,8 @@ bool is_status(std::string_view text) {
   };
   return !text.empty() && text.size() <= kLongestWord && std::ranges::all_of(text, allowed);
 }
+
+bool is_built_in(std::string_view key) { return key == "name" || key == "rack" || key == "cell"; }
 
 struct Term {
   std::string_view key;
@@ -63,6 +66,8 @@ Result<> check_labels(const Labels& labels) {
   return {};
 }
 
+bool is_label_key(std::string_view text) { return is_status(text) && !is_built_in(text); }
+
 Result<Labels> change_labels(const Labels& old, const Labels& set, const Labels& remove) {
   for (const std::string& key : remove) {
     if (key.empty() || key.find('=') != std::string::npos) {
@@ -102,14 +107,30 @@ Result<> check_selector(std::string_view selector) {
   return fail("a selector is KEY=VALUE, KEY!=VALUE, KEY or !KEY, or several with commas between");
 }
 
+Result<> check_guest_selector(std::string_view selector) {
+  if (auto checked = check_selector(selector); !checked) return checked;
+  const auto is_of_guests = [](const Term& term) {
+    return term.key == "name" || !is_built_in(term.key);
+  };
+  if (!all_terms(selector, is_of_guests)) {
+    return fail("this selector is for guests, and only hosts have a rack or a cell");
+  }
+  std::map<std::string_view, std::string_view> values;
+  const auto can_hold = [&](const Term& term) {
+    return term.negated || !term.value ||
+           values.emplace(term.key, *term.value).first->second == *term.value;
+  };
+  if (all_terms(selector, can_hold)) return {};
+  return fail(
+      "this selector matches nothing, since a comma means 'and': write a rule for each value");
+}
+
 bool selects(std::string_view selector, const Labelled& subject) {
   return all_terms(selector, [&](const Term& term) { return holds(term, subject); });
 }
 
 std::optional<bool> selects_unlabelled(std::string_view selector, const Labelled& subject) {
-  const auto is_known = [](const Term& term) {
-    return term.key == "name" || term.key == "rack" || term.key == "cell";
-  };
+  const auto is_known = [](const Term& term) { return is_built_in(term.key); };
   const auto may_hold = [&](const Term& term) { return !is_known(term) || holds(term, subject); };
   if (!all_terms(selector, may_hold)) return false;
   return all_terms(selector, is_known) ? std::optional(true) : std::nullopt;

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/ids.h"
-#include "base/text.h"
 #include "base/units.h"
 #include "core/fleet/jobs/shares.h"
 #include "core/fleet/model/rules.h"
@@ -126,22 +125,6 @@ void add_guest(CellLayout& cell, const api::Vm& vm, bool is_in_job, const Invent
   cell.guests.push_back({std::move(spec), vm.host(), is_in_job});
 }
 
-// Groups whose names differ only by capitals or spaces were probably meant to be one.
-Result<> check_groups(const Inventory& inventory) {
-  std::map<std::string, const api::Vm*> first_members;
-  for (const api::Vm& vm : inventory.vms()) {
-    std::string plain = lower_case(vm.anti_affinity());
-    std::erase(plain, ' ');
-    const api::Vm& first = *first_members.emplace(plain, &vm).first->second;
-    if (first.anti_affinity() == vm.anti_affinity()) continue;
-    return fail(
-        fmt::format("{} has the anti_affinity {:?}, and {} has {:?}. Spell them alike if they are "
-                    "one group, and otherwise rename one",
-                    first.id(), first.anti_affinity(), vm.id(), vm.anti_affinity()));
-  }
-  return {};
-}
-
 // Whether no job would give it guests. One that a job is emptying or patching is taken to reopen.
 bool is_closed(api::HostState state) {
   return state != api::in_service && state != api::draining && state != api::patching;
@@ -178,7 +161,6 @@ Result<Cells> sort_into_cells(const Inventory& inventory) {
   if (!unknown.empty()) return fail(*unknown.begin() + " is neither a listed host nor a rack");
 
   for (const api::Vm& vm : inventory.vms()) {
-    if (vm.state() == api::Vm::lost || vm.state() == api::Vm::failed) continue;
     if (!is_valid_name(vm.id()) || !places.contains(vm.host())) {
       return fail(fmt::format("guest '{}' has no valid name, or its host is not listed", vm.id()));
     }
@@ -290,7 +272,6 @@ Result<Cells> lay_out_cells(Inventory inventory, std::mt19937_64& random) {
   const Result<> drawn = inventory.has_sketch() ? draw_sketch(inventory, random) : Result<>();
   Result<Cells> cells = drawn ? sort_into_cells(inventory) : fail(drawn.error());
   if (!cells) return cells;
-  if (const Result<> checked = check_groups(inventory); !checked) return fail(checked.error());
   for (CellLayout& cell : *cells) {
     add_spares(cell, inventory);
     cell.default_mode = inventory.default_mode() == api::hybrid ? wire::HYBRID : wire::POSTCOPY;

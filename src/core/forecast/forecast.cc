@@ -10,6 +10,7 @@
 #include "core/forecast/cells.h"
 #include "core/forecast/fleet_roll.h"
 #include "core/forecast/immovable.h"
+#include "core/forecast/listed_fleet.h"
 
 namespace ferry::forecast {
 namespace {
@@ -191,6 +192,7 @@ Result<Forecast> predict(Inventory inventory, const OnProgress& on_progress) {
     inventory.set_whole_handover_ms(fleet::kDefaultWholeHandoverMs);
   }
   if (const Result<> checked = check(inventory); !checked) return fail(checked.error());
+  if (const Result<> read = read_listed_fleet(inventory); !read) return fail(read.error());
   add_fleet_ceiling(inventory);
   Result<Forecast> forecast = simulate(inventory, on_progress);
   if (!forecast) return forecast;

@@ -31,6 +31,42 @@ TEST(Forecast, SaysThatItCountsNoNumaNodesIfThereAreRealVms) {
   EXPECT_NE(predict(inventory)->caveat().find("NUMA"), std::string::npos);
 }
 
+const std::string kOneGuest = R"(
+    hosts { id: "a" memory_mib: 100 } hosts { id: "b" memory_mib: 100 rack: "default" cell: "default" }
+    vms { id: "vm" host: "a" memory_mib: 80 } host_link_mbit: 800 patch_s: 1000 )";
+
+TEST(Forecast, RefusesWhatNoFleetCouldHave) {
+  const auto host = [](const std::string& slip) { return "hosts { id: 'c' " + slip + " }"; };
+  const auto guest = [](const std::string& slip) {
+    return "vms { id: 'x' host: 'a' memory_mib: 1 " + slip + " }";
+  };
+  for (const auto& [entry, named] : std::map<std::string, std::string>{
+           {guest("labels: 'tier=db,cluster=a'"), "tier=db,cluster=a"},
+           {guest("labels: 'tier = db'"), "tier = db"},
+           {guest("host_selector: 'gpu, ssd'"), "gpu, ssd"},
+           {host("labels: 'gpu'"), "gpu"},
+           {host("cell: 'east '"), "\"east \""},
+           {host("rack: 'r 1'"), "r 1"}}) {
+    const Result<Forecast> forecast = predict_text(kOneGuest + entry);
+    ASSERT_FALSE(forecast) << entry;
+    EXPECT_NE(forecast.error().find(named), std::string::npos) << forecast.error();
+  }
+}
+
+TEST(Forecast, CountsNothingThatIsGone) {
+  const Forecast plain = predict_text(kOneGuest).value();
+  ASSERT_TRUE(plain.fits());
+  std::string gone = R"(hosts { id: "c" memory_mib: 100 state: dead }
+                        vms { id: "x" host: "c" memory_mib: 80 state: presumed_lost })";
+  for (const char* state : {"lost", "failed", "shut_down", "deleting"}) {
+    gone += fmt::format("vms {{ id: '{0}' host: 'a' memory_mib: 80 state: {0} unmovable: 'no' }}",
+                        state);
+  }
+  EXPECT_EQ(predict_text(kOneGuest + gone).value().DebugString(), plain.DebugString());
+  EXPECT_FALSE(
+      predict_text(kOneGuest + "vms { id: 'y' host: 'a' memory_mib: 1 state: conflict }")->fits());
+}
+
 TEST(Forecast, AgreesWithArithmeticOnTwoHosts) {
   // Patch the empty host, move 10^10 bytes at 10^8 a second, patch the other.
   const Forecast forecast = predict_text(R"(

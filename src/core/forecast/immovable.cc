@@ -20,6 +20,12 @@ std::string obstacle_of(const api::Host& host, bool is_rolled) {
                      api::HostState_Name(host.state()));
 }
 
+std::string obstacle_of(const api::Vm& vm) {
+  if (vm.state() != api::Vm::unresponsive && vm.state() != api::Vm::conflict) return vm.unmovable();
+  return fmt::format("it is {}. To plan as if it were well, take out its state",
+                     vm.state() == api::Vm::conflict ? "in conflict" : "unresponsive");
+}
+
 }  // namespace
 
 std::string describe_immovable(const Inventory& inventory) {
@@ -35,10 +41,7 @@ std::string describe_immovable(const Inventory& inventory) {
     if (example.empty()) example = why;
   }
   for (const api::Vm& vm : inventory.vms()) {
-    const std::string why =
-        vm.state() == api::Vm::unresponsive
-            ? "it is unresponsive. To plan as if it were well, take out its state"
-            : vm.unmovable();
+    const std::string why = obstacle_of(vm);
     if (why.empty() || !in_job.contains(vm.host())) continue;
     stuck.insert(vm.host());
     if (example.empty()) example = fmt::format("{} can't move: {}", vm.id(), why);

@@ -79,6 +79,21 @@ TEST_F(ConfigFiles, TextThatLooksLikeANumberIsNotRespelled) {
   }
 }
 
+TEST_F(ConfigFiles, SpacesAroundAListsCommasAreNoPartOfItsItems) {
+  EXPECT_EQ(toml("folders = '/a, /b c ,/d,'"), "");
+  EXPECT_THAT(folders, ElementsAre("/a", "/b c", "/d"));
+}
+
+TEST_F(ConfigFiles, NoNumberOrFlagIsGuessed) {
+  for (const std::string key : {"mbit", "cores", "fast"}) {
+    EXPECT_THAT(toml("\n" + key + " = ''"), names(2, "is empty"));
+  }
+  EXPECT_THAT(toml("\nmbit = 25.000"), names(2, "whole number"));
+  EXPECT_THAT(toml("\nmbit = 2.500"), names(2, "mbit"));
+  EXPECT_EQ(toml("mbit = 25.0\ncores = 2.000\ncommand = ''"), "");
+  EXPECT_EQ(std::tuple(mbit, cores), std::tuple(25U, 2.0));
+}
+
 TEST_F(ConfigFiles, AFlagOverridesAKey) {
   EXPECT_EQ(toml("mbit = 1", "--mbit 2"), "");
   EXPECT_EQ(mbit, 2);

@@ -48,7 +48,10 @@ Result<std::vector<Setting>> read_toml(const std::filesystem::path& file) {
             at_line(file, setting.line, fmt::format("{:?} {}", setting.key, value.error())));
       }
       setting.values.push_back(*value);
-      setting.is_respelled |= item.is_number() && as_written(*text, item) != *value;
+      const std::string_view number =
+          item.is_number() ? as_written(*text, item) : std::string_view(*value);
+      setting.is_respelled |= number != *value;
+      setting.may_be_thousands |= item.is_floating_point() && number.ends_with(".000");
     }
     settings.push_back(std::move(setting));
   }

@@ -8,6 +8,18 @@
 namespace ferry::config {
 namespace {
 
+// People put spaces around the commas of a list that they write as one text.
+std::vector<std::string> split(const std::vector<std::string>& texts, char delimiter) {
+  if (delimiter == '\0') return texts;
+  std::vector<std::string> items;
+  for (const std::string& text : texts) {
+    for (const std::string& item : CLI::detail::split(text, delimiter)) {
+      if (!is_blank(item)) items.push_back(CLI::detail::trim_copy(item));
+    }
+  }
+  return items;
+}
+
 // It sets the options itself, and hands CLI11 nothing, so that each error can name its line.
 class TomlOptions : public CLI::ConfigBase {
  public:
@@ -36,12 +48,21 @@ class TomlOptions : public CLI::ConfigBase {
     if (setting.values.size() != 1 && option->get_items_expected_max() <= 1) {
       throw CLI::ConfigError(setting.key + " takes one value, and not a list");
     }
-    if (setting.is_respelled && option->get_type_name().starts_with("TEXT")) {
+    const std::string type = option->get_type_name();
+    if (!type.starts_with("TEXT") && std::ranges::any_of(setting.values, is_blank)) {
+      throw CLI::ConfigError(setting.key + " is empty: give it a value, or take the line out");
+    }
+    if (setting.may_be_thousands && (type.starts_with("INT") || type.starts_with("UINT"))) {
+      throw CLI::ConfigError(setting.key +
+                             " is a whole number: write it with no point, as 25 or 25_000");
+    }
+    if (setting.is_respelled && type.starts_with("TEXT")) {
       throw CLI::ConfigError(setting.key +
                              " is text, and this reads as a number: put it in quotes");
     }
-    if (!option->empty() || setting.values.empty()) return;
-    option->add_result(setting.values)->run_callback();
+    const std::vector<std::string> values = split(setting.values, option->get_delimiter());
+    if (!option->empty() || values.empty()) return;
+    option->add_result(values)->run_callback();
   }
 
   CLI::App& app_;

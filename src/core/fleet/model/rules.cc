@@ -1,5 +1,7 @@
 #include "core/fleet/model/rules.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "base/ids.h"
@@ -22,24 +24,28 @@ Result<> check_whole_handover(uint32_t ms) {
 
 Result<> check_rules(const api::Rules& rules) {
   std::set<std::string> names;
-  const auto check = [&](const std::string& name,
-                         std::initializer_list<std::string_view> selectors) -> Result<> {
+  const auto check = [&](const std::string& name, std::string_view guests,
+                         std::string_view hosts = "") -> Result<> {
     if (!is_valid_name(name)) return fail("each rule needs a name of letters, digits, '-' or '_'");
     if (!names.insert(name).second) return fail("two rules are named " + name);
-    for (const std::string_view selector : selectors) {
-      const Result<> checked = wire::check_selector(selector);
+    for (const Result<>& checked :
+         {wire::check_guest_selector(guests), wire::check_selector(hosts)}) {
       if (!checked) return fail(name + ": " + checked.error());
     }
     return {};
   };
   for (const api::Rules::Budget& budget : rules.budgets()) {
-    if (auto checked = check(budget.name(), {budget.selector(), budget.for_each()}); !checked) {
-      return checked;
+    if (auto checked = check(budget.name(), budget.selector()); !checked) return checked;
+    if (!budget.for_each().empty() && !wire::is_label_key(budget.for_each())) {
+      return fail(
+          fmt::format("{}: for_each takes the key of one label that guests share, such as cluster, "
+                      "and not {:?}",
+                      budget.name(), budget.for_each()));
     }
     if (!budget.has_max_moving()) return fail(budget.name() + ": a budget needs max_moving");
   }
   for (const api::Rules::Policy& policy : rules.policies()) {
-    if (auto checked = check(policy.name(), {policy.selector(), policy.hosts()}); !checked) {
+    if (auto checked = check(policy.name(), policy.selector(), policy.hosts()); !checked) {
       return checked;
     }
     if (auto checked = check_whole_handover(policy.whole_handover_ms()); !checked) {

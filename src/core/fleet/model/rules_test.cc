@@ -38,5 +38,26 @@ TEST(WholeHandoverLimit, OfAPolicyIsBounded) {
             "policy: 'whole_handover_ms' must be at most 5000");
 }
 
+TEST(Budgets, OneThatCouldLimitNothingIsRefused) {
+  const auto is_taken = [](const std::string& selector, const std::string& for_each) {
+    api::Rules rules;
+    api::Rules::Budget& budget = *rules.add_budgets();
+    budget.set_name("quorum");
+    budget.set_selector(selector);
+    budget.set_for_each(for_each);
+    budget.set_max_moving(1);
+    return check_rules(rules).has_value();
+  };
+  for (const char* key :
+       {"cluster,zone", "cluster=a", "!cluster", "cluster ", "name", "rack", "cell"}) {
+    EXPECT_FALSE(is_taken("tier=db", key)) << key;
+  }
+  for (const char* selector : {"rack=r0", "tier=db,cell", "tier=db,tier=web"}) {
+    EXPECT_FALSE(is_taken(selector, "")) << selector;
+  }
+  EXPECT_TRUE(is_taken("tier=db,tier!=web,zone!=a,zone!=b", "example.org/cluster"));
+  EXPECT_TRUE(is_taken("name=db", ""));
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing

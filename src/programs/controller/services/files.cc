@@ -4,6 +4,7 @@
 
 #include <ctime>
 #include <iterator>
+#include <regex>
 #include <sstream>
 
 #include "base/text.h"
@@ -41,13 +42,41 @@ Result<Table> read_table(const std::filesystem::path& file, Result<> (*add)(Tabl
   return table;
 }
 
-bool is_heading(const Words& words) {
-  const std::set<std::string> titles{"host", "hosts", "hostname", "name"};
-  return titles.contains(lower_case(words[0])) &&
-         (words.size() == 1 || lower_case(words[1]) == "rack");
+// Which column the word would be the title of, as "Node" and "rack_id" are; empty if of none.
+std::string column_titled(const std::string& word) {
+  static const std::regex title(
+      "(host|node|server|machine|id|name|fqdn|rack|cell)s?([-_.]?(id|name))?");
+  const std::string plain = lower_case(word);
+  std::smatch match;
+  return std::regex_match(plain, match, title) ? match.str(1) : "";
 }
 
-Result<> add_host(HostsFile& hosts, Words words) {
+bool is_heading(const Words& words) {
+  const auto is_title = [](const std::string& word) { return !column_titled(word).empty(); };
+  return std::ranges::all_of(words, is_title) ||
+         (words.size() == 3 && column_titled(words[1]) == "rack" &&
+          column_titled(words[2]) == "cell");
+}
+
+struct HostLines {
+  HostsFile hosts;
+  std::vector<Words> of_two_words;
+};
+
+// Spaces can't show an empty column, so a line that lacks its rack has its cell in that place.
+Result<> check_columns(const HostLines& lines) {
+  for (const Words& words : lines.of_two_words) {
+    if (words[1] == "default" || !lines.hosts.cells.contains(CellId(words[1]))) continue;
+    return fail(
+        fmt::format("{0} has the cell {1} in the place of its rack: write '{0} default {1}', "
+                    "or '{0} {1} default' if that is its rack",
+                    words[0], words[1]));
+  }
+  return {};
+}
+
+Result<> add_host(HostLines& lines, Words words) {
+  HostsFile& hosts = lines.hosts;
   if (const auto odd = std::ranges::find_if_not(words, is_valid_name); odd != words.end()) {
     return fail(fmt::format(
         "{:?} is not a name: use letters, digits, '-', '_' and '.', with spaces between names",
@@ -55,6 +84,7 @@ Result<> add_host(HostsFile& hosts, Words words) {
   }
   if (words.size() > 3) return fail("expected the names of a host, its rack and its cell");
   if (is_heading(words)) return fail("this looks like a heading, so put a # before it");
+  if (words.size() == 2) lines.of_two_words.push_back(words);
   words.resize(3, "default");
   if (!hosts.homes.emplace(words[0], words[2]).second) return fail("this host is listed twice");
   hosts.cells[CellId(words[2])].push_back({.name = words[0], .rack = words[1]});
@@ -118,10 +148,14 @@ Result<> add_webhook(std::vector<Webhook>& webhooks, Words words) {
 }  // namespace
 
 Result<HostsFile> read_hosts(const std::filesystem::path& file) {
-  Result<HostsFile> hosts = read_table(file, add_host);
+  Result<HostLines> lines = read_table(file, add_host);
+  if (!lines) return fail(lines.error());
   // An empty file is more likely a failed copy than a fleet with no hosts.
-  if (hosts && hosts->homes.empty()) return fail(file.string() + " lists no host");
-  return hosts;
+  if (lines->hosts.homes.empty()) return fail(file.string() + " lists no host");
+  if (const Result<> checked = check_columns(*lines); !checked) {
+    return fail(file.string() + ": " + checked.error());
+  }
+  return std::move(lines->hosts);
 }
 
 Result<api::Rules> read_rules(const std::filesystem::path& file) {

@@ -42,6 +42,20 @@ TEST_F(HostsFileTest, AMistakeIsNamedWithItsLine) {
   EXPECT_THAT(load("h1\nh2\u00A0r1").error(), testing::HasSubstr(R"(:2: "h2\xa0r1")"));
 }
 
+TEST_F(HostsFileTest, NoHeadingIsTakenForAHost) {
+  for (const std::string heading :
+       {"node rack cell", "id rack cell", "Server Rack", "hostname", "host_name rack_id cell_id",
+        "cell rack host", "box rack cell"}) {
+    EXPECT_FALSE(load(heading + "\nh1 r1 east")) << heading;
+  }
+  EXPECT_TRUE(load("node1 rack1 cell1\nnode2 rack\nhost r1"));
+}
+
+TEST_F(HostsFileTest, AnEmptyColumnDoesNotMakeACellARack) {
+  EXPECT_THAT(load("h1\t\teast\nh2\tr1\teast").error(), testing::HasSubstr("'h1 default east'"));
+  EXPECT_TRUE(load("h1 east default\nh2 r1 east\nh3 default\nh4"));
+}
+
 TEST_F(HostsFileTest, ASpaceInARulesSelectorIsNamed) {
   const char* rules = R"({"policies": [{"name": "db", "selector": "tier=db, gpu"}]})";
   ASSERT_TRUE(write_file(path, rules, Readers::kOwner));

@@ -11,17 +11,23 @@ void HostSettings::declare_options(CLI::App& app) {
   const auto absolute = [](const std::string& path) {
     return path.starts_with('/') ? "" : "the path must be absolute";
   };
+  const auto one_word = [](const std::string& name) {
+    return name.find_first_of(" \t;") == std::string::npos ? "" : "put only a comma between names";
+  };
   // Lets the host run real VMs, so there is no gain to measure. Off, with no bridge allowed either,
   // because a definition comes from another host and could name any file or network. Set both on
   // every host that has VMs under libvirt. See journal/libvirt.md.
   app.add_option("--vm-folders", folders, "DIR,... under which real VMs may have their files")
       ->delimiter(',')
       ->check(absolute);
-  app.add_option("--vm-bridges", bridges, "The bridges that real VMs may join")->delimiter(',');
+  app.add_option("--vm-bridges", bridges, "The bridges that real VMs may join")
+      ->delimiter(',')
+      ->check(one_word);
   // Admits more kinds of device; no gain was measured. Off because we have not moved a VM with
   // them. Name one once you have tried a move with it. See journal/libvirt.md.
   app.add_option("--vm-devices", devices, "More that they may have, such as disk:network")
-      ->delimiter(',');
+      ->delimiter(',')
+      ->check(one_word);
   // Admits hosts and VMs that lack a guard; there is no gain to measure. Off because such a QEMU
   // can stall its host's moves, and such a lease loses its version. Name one if you trust your VMs,
   // or if nothing but Ferry starts them. See journal/bugs/libvirt-missing-guards-fail-open.md.
