@@ -50,6 +50,7 @@ class Inbound final : public Migration, private migration::StateStore {
   void reserve(uint64_t pages, const std::function<void()>& on_reserved);
   void watch_faults();
   void read_faults();
+  Duration own_stops(const memory::StallLog& log) const;
   void inherit_stop(const wire::LaneMessage::Start& start);
   void dial(migration::LaneId id, const transport::Endpoint& to);
   bool only_asks();
@@ -65,6 +66,7 @@ class Inbound final : public Migration, private migration::StateStore {
   std::atomic<bool> is_released_ = false;  // or is to be, once there are faults_
   bool retired_ = false;                   // on the urgent thread
   std::atomic<Time> invited_at_;           // when we last sent something that a Start may answer
+  mutable std::optional<Duration> stops_before_next_move_;  // under the lock, as stall() is
   migration::Destination destination_ FERRY_GUARDED_BY(mutex_);
 };
 
