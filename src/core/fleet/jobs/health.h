@@ -4,6 +4,8 @@
 // - A host is unwell while it shows a symptom (symptoms.h).
 // - It is proven once it has been well, and carried guests, for the soak time (soak.h).
 // - It fails if it stays unwell, if a guest is lost on it, or at a harm (symptoms.h).
+// - One that has failed and is opened again holds the roll while it is unwell, and fails anew if a
+//   guest is lost on it.
 // - The silence of a whole rack counts for nothing, if unpatched hosts share it (rack_outages.h).
 #pragma once
 
@@ -13,7 +15,7 @@ namespace ferry::fleet {
 
 struct Misgiving {
   std::string words;             // empty if there is none
-  bool is_from_outside = false;  // it is about a host that is not the roll's
+  bool is_from_outside = false;  // it is about a host that is not on trial in the roll
 };
 // Applies the rule to a roll's hosts. Returns what this cell has against the patch.
 Misgiving examine_hosts(Model& model, const Job& job);
