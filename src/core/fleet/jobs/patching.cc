@@ -346,7 +346,12 @@ bool is_down_for_forgotten_roll(const Job& job, const Host& host) {
   // Neither a cordon nor the end of its roll stops a flash.
   const bool is_closed =
       host.report->stays_closed() && !has_failed(host) && !host.status->reopening;
-  return !shows_level(job.request(), host) && (is_closed || !host.status->reachable);
+  // But nobody flashes a host that has been given guests again. A backup's guests may have left.
+  const bool serves_again =
+      host.status->recorded.store == job.record->store() &&
+      std::ranges::any_of(*host.vms, [](const Vm* vm) { return vm->status->is_alive(); });
+  return !shows_level(job.request(), host) &&
+         (is_closed || (!host.status->reachable && !serves_again));
 }
 
 void note_forgotten_run(Model& model, const Job& job, const Host& host) {
