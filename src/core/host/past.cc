@@ -37,6 +37,7 @@ void Past::recall(wire::Past saved, uint64_t incarnation) {
     wire::Past::End& end = *past_.add_ends();
     end.set_vm(resident.spec().vm());
     end.set_generation(resident.generation());
+    end.set_arrived_by(resident.arrived_by());
     apply_labels(*end.mutable_spec() = resident.spec());
   }
   has_news |= remove_from(*past_.mutable_residents(), has_died);
@@ -60,6 +61,7 @@ void Past::note_guests(const std::map<Guest::Key, GuestPtr>& guests, uint64_t in
     *resident.mutable_spec() = guest->spec();
     resident.set_generation(key.second.value);
     resident.set_incarnation(incarnation);
+    resident.set_arrived_by(guest->arrived_by());
     has_news = true;
   }
   has_news |= remove_from(*past_.mutable_relabellings(), [&](const wire::Relabelling& one) {
@@ -148,6 +150,11 @@ void Past::note_outcome(const wire::Outcome& outcome) {
     end.set_request_digest(outcome.spec().request_digest());
   } else {
     apply_labels(*end.mutable_spec() = outcome.spec());
+    for (const Resident& resident : past_.residents()) {
+      if (resident.spec().vm() == end.vm() && resident.generation() == end.generation()) {
+        end.set_arrived_by(resident.arrived_by());
+      }
+    }
   }
   add(std::move(end));
 }

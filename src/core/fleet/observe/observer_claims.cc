@@ -441,10 +441,12 @@ void Observer::absorb(const Host& host, const wire::Past::End& end) {
   if (end.shut_down() && end.generation() < seen.died_in) return;
   if (!end.shut_down() && !end.deleted()) note_death(*vm, host, end.generation());
   const Grant grant{vm->intent->loaded_key, end.generation(), host.id};
+  const bool was_started_there =
+      end.shut_down() && grant.seal(end.request_digest()) == end.request_digest();
   const bool was_sent_there =
-      grant.key != 0 && (grant.is_shown_by(end.arrived_by()) ||
-                         grant.seal(end.request_digest()) == end.request_digest());
-  if (end.shut_down() && end.generation() > seen.place.generation && was_sent_there) {
+      grant.key != 0 && (grant.is_shown_by(end.arrived_by()) || was_started_there);
+  const bool is_news = end.shut_down() || (seen.is_from_backup && !end.deleted());
+  if (is_news && end.generation() > seen.place.generation && was_sent_there) {
     seen.place = {&host, observed(host).incarnation, end.generation(), 0, end.arrived_by()};
     seen.sure_place = seen.place;
     seen.whole_generation = end.generation();

@@ -62,6 +62,7 @@ class Judge {
   static const Host* overdue_host(const Vm& vm, const Verdict& verdict);
   static bool has_answered(const Place& place);
   static bool is_only_in_backup(const Vm& vm);
+  static bool has_unknown_end(const Migration& migration, const Vm& vm);
   static bool has_vanished(const Vm& vm);
   bool rests_on_an_operator(const Vm& vm) const;
   static bool may_run(const Vm& vm, const Verdict& verdict);
