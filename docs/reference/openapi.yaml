@@ -464,7 +464,8 @@ components:
         place: {type: string, description: "A rack or a cell. With `kind`, it identifies the concern"}
         severity: {type: string, enum: [notice, warning, critical], description: "A notice may well clear by itself, and becomes one of the others if it lasts"}
         title: {type: string}
-        detail: {type: string, description: About the first subject}
+        detail: {type: string, description: "About the first subject, or the latest if there is a `detail_at`"}
+        detail_at: {type: number, description: "When what `detail` tells of happened"}
         advice: {type: string}
         runbook: {type: string, description: The name of its section in the runbook}
         began_at: {type: number, description: When this controller first saw it}
@@ -555,6 +556,7 @@ components:
         uid: {type: string, description: "Unique, and the same for all of its life"}
         name_conflict: {type: boolean, description: Another guest of its cell has the same name}
         only_in_store: {type: boolean, description: "Only in the answer to a change of labels, if its host is away or has not put them on its disk within a second. They hold, and other hosts soon keep them for one that is away"}
+        moved_by: {type: array, items: {type: string}, description: "While it is lost or presumed lost: the latest jobs that had moved it"}
         foreign_qemu: {type: boolean, description: "It was enrolled as it ran, and is still in the QEMU that it had then"}
         enrolled: {type: boolean, description: "It is `stopped` only because its domain has yet to come under Ferry. That domain may well be running, and this needs no attention"}
         unmovable: {type: string, description: "Why it can't be moved, as its host last said"}
@@ -629,6 +631,7 @@ components:
         cause: {type: string, description: "The code of that reason, if it has one. causes.md lists them"}
         started_at: {type: number}
         ended_at: {type: number}
+        copy_began_at: {type: number, description: "When its pre-copy began, which ends the waiting in `preparing`. Absent if the leader that planned it saw none"}
         epoch: {type: integer}
         pauses: {type: integer}
         paused_for_s: {type: number}
@@ -770,6 +773,7 @@ components:
           properties: {total: {type: integer}, done: {type: integer}}
         bytes_total: {type: integer}
         bytes_done: {type: integer}
+        bytes_lost: {type: integer, description: "The memory of the lost guests that it had yet to move, which `bytes_total` leaves out. Absent if there are none"}
         bytes_per_s: {type: number}
         time_left_s: {type: number, description: "By its speed of late; absent while it is not advancing"}
         stall_s: {type: number, description: Summed over its migrations so far}

@@ -156,6 +156,7 @@ def test_tokens(plane, api):
             assert reader.call(method, path, EVACUATE if path == "/v1/jobs" else None)[0] == 403
     assert stranger.call("GET", "/v1/vms", None, {"Authorization": "Bearer guess"})[0] == 401
     assert len(reader.insist("POST", "/v1/jobs", EVACUATE | {"dry_run": True})["moves"]) == 4
+    assert reader.call("POST", "/v1/jobs", EVACUATE | {"dry_run": True, "hots": []})[0] == 400
     assert everything(api) == before
 
 

@@ -17,7 +17,7 @@ ferry_library(ferry_fleet
   status/forwarders.cc status/routes.cc status/judge_guests.cc status/judge_hosts.cc status/reconciler.cc
   status/job_report.cc status/job_views.cc status/views.cc status/cell_status.cc status/ended_jobs.cc
   status/failed_jobs.cc status/patch_end.cc jobs/last_look.cc jobs/forgotten.cc
-  jobs/missed_words.cc
+  jobs/missed_words.cc status/twins.cc
   jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/steering.cc jobs/commands.cc
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
   jobs/older_leaders.cc
@@ -45,8 +45,8 @@ ferry_test(fleet_test
   jobs/prospects_test.cc model/experience_test.cc planner/pace_test.cc
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
   jobs/confirmed_test.cc jobs/put_off_test.cc jobs/weekend_test.cc
-  observe/clones_test.cc
   jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc
+  observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
   planner/planner_test.cc planner/full_cells_test.cc
   cell_test.cc

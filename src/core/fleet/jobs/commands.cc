@@ -167,6 +167,9 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
     }
     Reply reply;
     *reply.mutable_plan() = dry_run(model, proposed);
+    if (const std::string why = why_destination_is_closed(model, proposed); !why.empty()) {
+      for (api::Waiting& guest : *reply.mutable_plan()->mutable_unplaced()) guest.set_reason(why);
+    }
     return reply;
   }
   // A store that was half written or rolled back may still tie hosts to this id.

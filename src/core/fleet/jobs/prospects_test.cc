@@ -119,6 +119,21 @@ TEST_F(GreyHosts, AHostThatIsQuickAgainIsNoLongerNamed) {
   EXPECT_EQ(slow_hosts(), "");
 }
 
+TEST_F(GreyHosts, AMoveThatIsTooShortForAReadingClearsAMendedHost) {
+  populate("r0h0", 4);
+  rig.hosts["r0h1"].slowdown = 50;
+  rig.submit("hosts: 'r0h0'");
+  rig.finish();
+  rig.run(1min);
+  ASSERT_EQ(slow_hosts(), "r0h1");
+  rig.hosts["r0h1"].slowdown = 1;
+  rig.create("small", "r0h2", 448);
+  rig.submit("kind: migrate vm: 'small' destination: 'r0h1'", "try");
+  rig.finish("try");
+  rig.run(1s);
+  EXPECT_EQ(slow_hosts(), "");
+}
+
 TEST_F(GreyHosts, AFleetThatIsSlowEverywhereHasNoSlowHost) {
   populate("r0h0", 3);
   populate("r0h1", 3);

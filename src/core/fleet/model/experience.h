@@ -58,6 +58,7 @@ class Setbacks {
 struct Slowness {
   double rate = 0;  // 0 if none has
   double expected_rate = 0;
+  Time seen_at;  // the latest of those moves
 };
 
 struct HostExperience {

@@ -326,6 +326,10 @@ void Observer::note_figures(const Migration& migration, const wire::MigrationRep
   const double bytes = to_bytes(report.data_pages_arrived());
   // A new leader's first report of a move says nothing of when those pages came.
   const bool has_baseline = migration.intent->ours() || progress.sampled_bytes > 0;
+  if (migration.intent->ours() && bytes > 0 && figures.copy_began_at() == 0 &&
+      observed(migration).committed_at == 0) {
+    figures.set_copy_began_at(model_.unix_time());
+  }
   if (has_baseline && bytes != figures.bytes_done()) progress.advanced_at = model_.now();
   const Duration elapsed = model_.now() - progress.sampled_at;
   if (progress.sampled_bytes == 0 || elapsed >= kSampleTime) {

@@ -171,12 +171,13 @@ void add_concerns(const Host& host, api::CellStatus& status) {
   }
 }
 
-void add_if_slow(const Host& host, std::string_view verb, const Slowness& slowness,
-                 api::CellStatus& status) {
+void add_if_slow(const Model& model, const Host& host, std::string_view verb,
+                 const Slowness& slowness, api::CellStatus& status) {
   if (slowness.rate == 0 || slowness.rate * kGrey > slowness.expected_rate) return;
-  add_concern(status, api::Concern::hosts_slow, host.id,
-              fmt::format("{} {} at {:.0f} Mbit/s, where {:.0f} are expected", host.id, verb,
-                          std::ceil(to_mbit(slowness.rate)), to_mbit(slowness.expected_rate)));
+  add_dated_concern(status, api::Concern::hosts_slow, host.id,
+                    fmt::format("{} {} at {:.0f} Mbit/s, where {:.0f} are expected", host.id, verb,
+                                std::ceil(to_mbit(slowness.rate)), to_mbit(slowness.expected_rate)),
+                    model.unix_time() - to_seconds(model.awake() - slowness.seen_at));
 }
 
 void add_concerns(const Migration& migration, api::CellStatus& status) {
@@ -224,8 +225,10 @@ api::CellStatus status_of(const Model& model) {
   for (const auto& [id, host] : model.hosts()) add_concerns(host, status);
   for (const Vm* vm : model.totals->troubled) {
     const VmStatus& guest = *vm->status;
-    if (guest.state == api::Vm::lost)
-      add_concern(status, api::Concern::guest_lost, vm->name(), guest.recorded.reason);
+    if (guest.state == api::Vm::lost) {
+      add_dated_concern(status, api::Concern::guest_lost, vm->name(),
+                        vm->name() + ": " + guest.recorded.reason, *vm->lost_at);
+    }
     if (!guest.suspicion.empty())  // also while its deletion waits for a silent host
       add_concern(status, api::Concern::guest_presumed_lost, vm->name(), guest.suspicion);
     if (guest.state == api::Vm::conflict)
@@ -235,8 +238,8 @@ api::CellStatus status_of(const Model& model) {
     if (!vm.intent->gathered_in.empty()) add_narrowed_spread(model, vm, status);
   }
   for (const Host* host : model.experience->slow_hosts) {
-    add_if_slow(*host, "receives", host->experience->receives, status);
-    add_if_slow(*host, "sends", host->experience->sends, status);
+    add_if_slow(model, *host, "receives", host->experience->receives, status);
+    add_if_slow(model, *host, "sends", host->experience->sends, status);
   }
   add_outages(model, status);
   add_job_concerns(model, status);

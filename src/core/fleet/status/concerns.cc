@@ -27,6 +27,12 @@ bool add_subject(Concern& concern, std::string_view subject) {
   return true;
 }
 
+void keep_later_detail(Concern& concern, std::string_view detail, double date) {
+  if (date <= concern.detail_at()) return;
+  concern.set_detail(std::string(detail));
+  concern.set_detail_at(date);
+}
+
 }  // namespace
 
 Concern& add_concern(api::CellStatus& status, Concern::Kind kind, std::string_view subject,
@@ -40,9 +46,15 @@ Concern& add_concern(api::CellStatus& status, Concern::Kind kind, std::string_vi
   return concern;
 }
 
+void add_dated_concern(api::CellStatus& status, Concern::Kind kind, std::string_view subject,
+                       std::string_view detail, double date) {
+  keep_later_detail(add_concern(status, kind, subject, detail), detail, date);
+}
+
 void merge_concerns(api::CellStatus& into, const api::CellStatus& from) {
   for (const Concern& part : from.concerns()) {
     Concern& whole = concern_like(into, part);
+    keep_later_detail(whole, part.detail(), part.detail_at());
     uint32_t fresh = part.count();
     for (const std::string& subject : part.subjects()) fresh -= !add_subject(whole, subject);
     whole.set_count(whole.count() + fresh);

@@ -15,6 +15,9 @@ inline std::string state_name(const api::Job& job) {
 api::Concern& add_concern(api::CellStatus& status, api::Concern::Kind kind,
                           std::string_view subject, std::string_view detail = "",
                           std::string_view place = "");
+// The concern keeps the detail that has the latest date, which is a Unix time.
+void add_dated_concern(api::CellStatus& status, api::Concern::Kind kind, std::string_view subject,
+                       std::string_view detail, double date);
 void merge_concerns(api::CellStatus& into, const api::CellStatus& from);
 
 }  // namespace ferry::fleet

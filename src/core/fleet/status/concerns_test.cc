@@ -19,5 +19,18 @@ TEST(Concerns, CellsAreJoinedWithoutCountingASubjectTwice) {
   EXPECT_EQ(east.concerns(0).detail(), "soon");
 }
 
+TEST(Concerns, TheLatestDetailIsKeptWithinACellAndAmongCells) {
+  api::CellStatus east;
+  api::CellStatus west;
+  add_dated_concern(east, api::Concern::hosts_slow, "h1", "old", 1);
+  add_dated_concern(east, api::Concern::hosts_slow, "h2", "newer", 3);
+  add_dated_concern(east, api::Concern::hosts_slow, "h3", "older", 2);
+  EXPECT_EQ(east.concerns(0).detail(), "newer");
+  add_dated_concern(west, api::Concern::hosts_slow, "h4", "newest", 4);
+  merge_concerns(east, west);
+  EXPECT_EQ(east.concerns(0).detail(), "newest");
+  EXPECT_EQ(east.concerns(0).count(), 4);
+}
+
 }  // namespace
 }  // namespace ferry::fleet

@@ -41,5 +41,7 @@ uint32_t longest_allowed_patch_s(const Job& job);
 std::string why_no_first_patch(const Job& job);
 // How far a host that has gone down for its patch has come.
 api::Canary::State canary_state_of(const Host& host);
+// Why the host that the job names can get no guest, whatever room it has; empty if it can.
+std::string why_destination_is_closed(const Model& model, const Job& job);
 
 }  // namespace ferry::fleet

@@ -261,11 +261,12 @@ void Learner::blame_hosts() {
     host->experience.value_.sends = host->experience.value_.receives = {};
   }
   const auto blame = [&](const Host& host, Slowness HostExperience::* way, double rate,
-                         double expected) {
+                         double expected, Time seen_at) {
     HostExperience& experience = host.experience.value_;
     if (experience.sends.rate + experience.receives.rate == 0) cell_.slow_hosts.push_back(&host);
     Slowness& slowness = experience.*way;
-    slowness = {std::max(slowness.rate, rate), std::max(slowness.expected_rate, expected)};
+    slowness = {std::max(slowness.rate, rate), std::max(slowness.expected_rate, expected),
+                std::max(slowness.seen_at, seen_at)};
   };
   std::unordered_map<const Host*, std::vector<const SlowSpell*>> unexplained;
   for (const auto& [names, path] : cell_.paths) {
@@ -280,7 +281,8 @@ void Learner::blame_hosts() {
                                                      last->source_rate < 1.5 * first->source_rate));
     if (!is_repeat && slow.destination_showed == 0) continue;
     blame(*source, &HostExperience::sends, slow.source_rate,
-          is_repeat ? expected_rate(model_, *source, *destination) : slow.destination_showed);
+          is_repeat ? expected_rate(model_, *source, *destination) : slow.destination_showed,
+          slow.seen_at);
   }
   unexplained.clear();
   for (const auto& [names, path] : cell_.paths) {
@@ -295,7 +297,8 @@ void Learner::blame_hosts() {
     const bool is_repeat = unexplained[destination].size() > 1;
     if (!is_repeat && slow.source_showed == 0) continue;
     blame(*destination, &HostExperience::receives, slow.rate,
-          is_repeat ? expected_rate(model_, *source, *destination) : slow.source_showed);
+          is_repeat ? expected_rate(model_, *source, *destination) : slow.source_showed,
+          slow.seen_at);
   }
 }
 
@@ -324,8 +327,26 @@ void Learner::blame_uplinks() {
   }
 }
 
+// A move on a mended link may end before its first reading, so its mean rate must clear its hosts.
+void Learner::clear_mended_hosts(const Migration& arrived) {
+  if (!arrived.released_at || model_.now() <= *arrived.released_at) return;
+  const double rate =
+      arrived.progress->figures.bytes_total() / to_seconds(model_.now() - *arrived.released_at);
+  for (auto& [names, path] : cell_.paths) {
+    const bool has_blamed_end =
+        (path.source == arrived.source && path.source->experience->sends.rate > 0) ||
+        (path.destination == arrived.destination &&
+         path.destination->experience->receives.rate > 0);
+    if (has_blamed_end && path.slow.rate > 0 && rate >= rate_that_clears(model_, path) &&
+        model_.awake() - path.slow.seen_at > kTimeToShowSpeed) {
+      path.slow = {};
+    }
+  }
+}
+
 void Learner::note_arrival(const Migration& migration) {
   count_bytes(migration);
+  clear_mended_hosts(migration);
   HostExperience& host = migration.destination->experience.value_;
   host.failed_arrivals.clear();
   host.refusals = {};

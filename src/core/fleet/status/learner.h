@@ -26,6 +26,7 @@ class Learner {
   double rate_to_expect(const Migration& move, const Traffic& traffic) const;
   void weigh_speed(const Migration& move, const Traffic& traffic);
   void note_contrasts(const std::vector<const Migration*>& moves);
+  void clear_mended_hosts(const Migration& arrived);
   void forget_old_paths();
   void blame_hosts();
   void blame_uplinks();

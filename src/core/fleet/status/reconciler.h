@@ -38,7 +38,7 @@ class Reconciler {
   void count_in_records(const Vm& vm, int change);
   void update(const Migration& migration, MigrationStatus status);
   void update(const Host& host);
-  void count_losses(const std::vector<std::string>& jobs, int change);
+  void count_losses(const Vm& vm, const std::vector<std::string>& jobs, int change);
   void note_return(const std::vector<std::string>& jobs);
   void count_for_job(const Migration& migration, const MigrationStatus& before);
   void count_attempt(const Migration& migration, const Job* job);

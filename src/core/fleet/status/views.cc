@@ -85,7 +85,7 @@ void count_recorded_guests(const Host& host, api::Host& view) {
   view.set_used_mib(to_mib(pages));
 }
 
-std::string why_waiting(const Job& job, const Vm& vm) {
+std::string why_waiting(const Model& model, const Job& job, const Vm& vm) {
   const api::Job& view = job.record->view();
   if (view.state() != api::Job::running) return "its job is " + state_name(view);
   if (!view.after_cell().empty())
@@ -96,17 +96,19 @@ std::string why_waiting(const Job& job, const Vm& vm) {
   if (job.record->awaits_news()) return "its job waits to hear from its other cells";
   if (job.watch.too_early) return "its job's window has yet to open";
   if (!view.held().empty()) return "its job is held, as " + view.held();
-  return describe(vm.plan.wait, vm.plan.misfit);
+  const std::string closed = why_destination_is_closed(model, job);
+  return describe(vm.plan.wait, closed.empty() ? vm.plan.misfit : closed);
 }
 
-void list_waiting(const Job& job, const std::vector<const Vm*>& guests, api::Job& view) {
+void list_waiting(const Model& model, const Job& job, const std::vector<const Vm*>& guests,
+                  api::Job& view) {
   for (const Vm* vm : guests) {
     api::Waiting& waiting = *view.add_waiting();
     waiting.set_vm(vm->name());
     const std::string& failure = vm->attempts->last_failure;
     waiting.set_host(vm->host().name());
     waiting.set_fits_nowhere(cannot_fit(vm->plan.wait) || !job.record->gave_up().empty());
-    waiting.set_reason(fmt::format("{}{}{}", why_waiting(job, *vm),
+    waiting.set_reason(fmt::format("{}{}{}", why_waiting(model, job, *vm),
                                    failure.empty() ? "" : "; its last move failed: ", failure));
   }
 }
@@ -259,6 +261,11 @@ api::Vm view_of(const Model& model, const Vm& vm) {
                   : !status.recorded.reason.empty() ? status.recorded.reason
                   : status.enrolled                 ? condition.unmovable()
                                                     : condition.reason());
+  if (status.state == api::Vm::lost || status.state == api::Vm::presumed_lost) {
+    for (const api::VmInJob& entry : *vm.in_jobs) {
+      if (entry.moves() > 0) view.add_moved_by(entry.job());
+    }
+  }
   if (!status.verification.id.empty()) {
     view.mutable_verification()->set_result(status.verification.result);
     view.mutable_verification()->set_reason(status.verification.reason);
@@ -322,7 +329,7 @@ api::Job view_of(const Model& model, const Job& job, const Query& waiting) {
   view.set_stall_at_most_s(view.stall_s() + unmeasured_stall_s(model, job));
   view.set_was_restored(job.record->was_restored());
   if (!job.active()) return view;
-  if (waiting.limit > 0) list_waiting(job, page_of_waiting(model, job, waiting), view);
+  if (waiting.limit > 0) list_waiting(model, job, page_of_waiting(model, job, waiting), view);
 
   view.set_bytes_total(view.bytes_done() + to_bytes(job.status->waiting_pages));
   count_flights(model, job, view);

@@ -60,8 +60,8 @@ std::string job_details(const Json& job) {
              {"Canary", flag(job, "halted") ? "" : canary_text(job)},
              {"Progress", bar(fraction_done(job), 20) + " " + job_progress(job)},
              {"Moving now", text(field(job, "vms"), "moving")},
-             {"Moved", bytes_text(number(job, "bytes_done")) + " of " +
-                           bytes_text(number(job, "bytes_total"))},
+             {"Moved",
+              bytes_text(number(job, "bytes_done")) + " of " + bytes_text(bytes_to_move(job))},
              {"Stall in total", stall_text(job)},
              {"Asked for by", text(job, "created_by")},
              {"Started", time_text(number(job, "created_at"))},

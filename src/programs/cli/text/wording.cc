@@ -11,12 +11,16 @@
 
 namespace ferry::cli {
 
+double bytes_to_move(const Json& object) {
+  return number(object, "bytes_total") + number(object, "bytes_lost");
+}
+
 double fraction_done(const Json& object) {
   if (text(object, "state") == "completed" || text(object, "state") == "ran_twice") return 1;
   // A roll may have moved all its guests long before its last patch.
   const bool is_roll = text(object, "kind") == "rolling";
   const Json& hosts = field(object, "hosts");
-  const double total = is_roll ? number(hosts, "total") : number(object, "bytes_total");
+  const double total = is_roll ? number(hosts, "total") : bytes_to_move(object);
   const double done = is_roll ? number(hosts, "done") : number(object, "bytes_done");
   // Stop at 99%: the total is only an estimate, and 100% would read as finished.
   return total > 0 ? std::min(done / total, 0.99) : 0;

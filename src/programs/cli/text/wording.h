@@ -7,6 +7,7 @@
 // Describes the API's objects in words. Several commands share these.
 namespace ferry::cli {
 
+double bytes_to_move(const Json& job_or_migration);  // with those of guests that were lost first
 double fraction_done(const Json& job_or_migration);
 std::string percent_text(double fraction);
 std::string percent_moved(const Json& migration, const std::string& if_unknown);

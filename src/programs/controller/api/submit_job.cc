@@ -297,11 +297,18 @@ class Submission : public std::enable_shared_from_this<Submission> {
   std::set<std::string> had_it_;  // cells that took their part from an earlier request
 };
 
+// Whoever may try a job is told what is wrong with the request.
+bool asks_for_dry_run(std::string_view body) {
+  const Result<json::object> object = parse_object(body);
+  const json::value* flag = object ? object->if_contains("dry_run") : nullptr;
+  return flag != nullptr && *flag == true;
+}
+
 }  // namespace
 
 void submit_job(const CallPtr& call) {
   const auto request = parse_job_request(call->request.body);
-  const bool dry_run = request && request->dry_run();
+  const bool dry_run = request ? request->dry_run() : asks_for_dry_run(call->request.body);
   if (!dry_run && !call->may_change()) return;
   if (!request) return call->refuse(400, request.error());
 

@@ -21,6 +21,8 @@ struct Words {
 
 // Of two that are equally severe, the earlier is the worse. So a cause comes before its effects.
 constexpr Words kWords[] = {
+    {Concern::guest_runs_twice, kCritical, 0, "vms", "VMs run on two hosts",
+     "Both copies may be writing to the disks. Stop one at once with 'virsh destroy'."},
     {Concern::guest_lost, kCritical, 0, "vms", "Guests are lost",
      "Lost is final. Tell their owners, then 'ferry vm delete' each by its uid."},
     {Concern::guest_presumed_lost, kCritical, 0, "vms", "Guests are presumed lost",

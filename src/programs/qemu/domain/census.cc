@@ -37,6 +37,16 @@ bool runs_since_a_migration(const libvirt::Handle& domain) {
          state == VIR_DOMAIN_RUNNING && reason == VIR_DOMAIN_RUNNING_MIGRATED;
 }
 
+bool has_started(const libvirt::Handle& domain) {
+  int state = 0;
+  int reason = 0;
+  if (::virDomainGetState(domain.get(), &state, &reason, 0) != 0) return false;
+  if (state != VIR_DOMAIN_PAUSED) return state != VIR_DOMAIN_SHUTOFF && state != VIR_DOMAIN_CRASHED;
+  return reason == VIR_DOMAIN_PAUSED_USER || reason == VIR_DOMAIN_PAUSED_IOERROR ||
+         reason == VIR_DOMAIN_PAUSED_WATCHDOG || reason == VIR_DOMAIN_PAUSED_SNAPSHOT ||
+         reason == VIR_DOMAIN_PAUSED_DUMP;
+}
+
 Result<> add_identities(const libvirt::Connection& connection, wire::Census& census) {
   const Result<std::vector<libvirt::Handle>> domains = libvirt::list(connection.get());
   if (!domains) return fail(domains.error());
@@ -48,6 +58,7 @@ Result<> add_identities(const libvirt::Connection& connection, wire::Census& cen
     if (::virDomainGetUUIDString(domain.get(), uuid.data()) != 0) return libvirt::check(-1);
     identity.set_uuid(uuid.data());
     if (!is_valid_name(identity.name())) continue;  // no guest can have it
+    identity.set_has_started(has_started(domain));
     bytes += identity.ByteSizeLong() + kFieldBytes;
     if (bytes > wire::kMaxPacketBytes || census.identities_size() == wire::kMostIdentities) break;
     *census.add_identities() = std::move(identity);
