@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (24)
+## Open (23)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
@@ -24,7 +24,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-power-cut-leaves-a-tpm-on-the-source](libvirt-power-cut-leaves-a-tpm-on-the-source.md) | a source that loses power at the end of a move keeps the TPM's secrets |
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
-| [rolls-returned-canary-stops-the-next-roll](rolls-returned-canary-stops-the-next-roll.md) | a cancelled roll's canary holds a later roll whenever it is silent |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
 | [rolls-untimed-canary-passes](rolls-untimed-canary-passes.md) | slow firmware passes if its guests came unwatched and no host has room for a test |
 | [status-unrecorded-shutdown-is-called-a-loss](status-unrecorded-shutdown-is-called-a-loss.md) | a VM's shutdown is called a loss if its host dies before it has reported that |
@@ -47,6 +46,11 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (753)
+## Fixed (754)
+## Fixed (752)
+## Fixed (750)
+## Fixed (740)
+## Fixed (747)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -230,10 +234,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cli-wait-gives-up-at-its-start](cli-wait-gives-up-at-its-start.md) | a command that waits gave up if it was started in an outage |
 | [cli-waiting-command-dies-in-a-rotation](cli-waiting-command-dies-in-a-rotation.md) | a command that waited through a rotation of the authority gave up |
 | [cli-wider-outage-clears-the-page](cli-wider-outage-clears-the-page.md) | a pager was told that a paused move had cleared when the outage spread |
+| [config-budget-limits-nothing](config-budget-limits-nothing.md) | a budget for each "cluster,zone" was accepted, and limited nothing |
 | [config-check-overlooks-a-drop-in](config-check-overlooks-a-drop-in.md) | `ferry-check-config` refused a file that leaves a required key to a unit's drop-in |
 | [config-check-passes-a-bad-file](config-check-passes-a-bad-file.md) | `ferry-check-config` passed files that stop a program |
 | [config-check-reads-as-root](config-check-reads-as-root.md) | an upgrade's check passed a file that only root could read, and the service could not start again |
 | [config-check-refuses-a-sound-drop-in](config-check-refuses-a-sound-drop-in.md) | `ferry-check-config` refused a sound file for a drop-in that it could not expand |
+| [config-plan-misreads-an-inventory](config-plan-misreads-an-inventory.md) | `ferry plan` forecast another fleet after a slip, and refused the API's own lists |
+| [config-slips-are-misread](config-slips-are-misread.md) | slips in `agent.toml` and the hosts file were taken for other values |
 | [config-toml-is-read-as-ini](config-toml-is-read-as-ini.md) | a `#` inside quotes cut a command short, and the rest was run |
 | [controller-after-move-command-is-overtaken](controller-after-move-command-is-overtaken.md) | a guest's later moves overtook its after-move command |
 | [controller-hung-disk-freezes-the-api](controller-hung-disk-freezes-the-api.md) | a hung disk froze the API during an outage of the store |
@@ -253,6 +260,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [dashboard-repeats-a-resume](dashboard-repeats-a-resume.md) | one press of Resume was carried out twice, and undid a later pause |
 | [dashboard-start-all-the-same](dashboard-start-all-the-same.md) | the dashboard's "Start all the same" was always refused |
 | [dashboard-start-follows-an-old-plan](dashboard-start-follows-an-old-plan.md) | Start moved a guest under the words "No guest would move" |
+| [dashboard-tells-of-the-past](dashboard-tells-of-the-past.md) | the dashboard showed old causes, 100% for a failed job, and obeyed a tremor |
 | [dashboard-wrong-words](dashboard-wrong-words.md) | several pages misread a right answer |
 | [deleted-guest-not-judged-after-resync](deleted-guest-not-judged-after-resync.md) | a leader went on seeking a deleted guest after its last host was heard |
 | [deploy-attach-volumes-gives-two-disks-one-path](deploy-attach-volumes-gives-two-disks-one-path.md) | the example `attach-volumes` could give two disks one path |
@@ -658,6 +666,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-restored-roll-exceeds-its-ceiling](rolls-restored-roll-exceeds-its-ceiling.md) | a restored roll took a host down beside one that it had taken down since the backup |
 | [rolls-restored-roll-skips-its-soaks](rolls-restored-roll-skips-its-soaks.md) | a restored roll soaked no host that was patched after its backup |
 | [rolls-retried-host-is-patched-beside-a-canary](rolls-retried-host-is-patched-beside-a-canary.md) | a host that was retried while away took no place in its roll |
+| [rolls-returned-canary-stops-the-next-roll](rolls-returned-canary-stops-the-next-roll.md) | a cancelled roll's canary holds a later roll whenever it is silent |
 | [roll-and-move-await-a-canary](rolls-roll-and-move-await-a-canary.md) | a roll and a move waited for each other for ever |
 | [rolls-roll-fails-for-the-room-of-a-discarded-canary](rolls-roll-fails-for-the-room-of-a-discarded-canary.md) | a roll failed for want of room while its first canary stood empty |
 | [rolls-roll-ignores-if-unmovable-for-a-crowded-host](rolls-roll-ignores-if-unmovable-for-a-crowded-host.md) | `if_unmovable` was ignored if each guest fitted, but not all |
@@ -667,6 +676,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-room-of-another-job](rolls-room-of-another-job.md) | a job misjudged room that another job was using |
 | [rolls-short-switch-outage-halts-a-roll](rolls-short-switch-outage-halts-a-roll.md) | an outage of a switch of about 3 s halted a good roll |
 | [rolls-silent-rack-stops-later-cells](rolls-silent-rack-stops-later-cells.md) | a silent rack kept every later cell from its turn |
+| [rolls-skipped-host-is-not-watched](rolls-skipped-host-is-not-watched.md) | a roll fed guests to a skipped host that had its bad patch, and never halted |
 | [rolls-slow-host-forgets-its-sources](rolls-slow-host-forgets-its-sources.md) | a sound canary failed as slow, with no source left to test |
 | [rolls-slow-last-source-halts-a-roll](rolls-slow-last-source-halts-a-roll.md) | a small roll halted for a slow source that was its last unpatched host |
 | [rolls-slow-source-is-never-tested](rolls-slow-source-is-never-tested.md) | a sound host failed for a slow source whose guests were all being copied |
@@ -711,6 +721,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-member-without-a-vote](status-member-without-a-vote.md) | a store member that stayed a learner raised no concern |
 | [status-new-leader-names-no-silence](status-new-leader-names-no-silence.md) | for a second after a restart nothing needed attention, beside a silent host |
 | [status-new-subject-unannounced](status-new-subject-unannounced.md) | a second lost guest was never paged if the first was deleted at that moment |
+| [status-next-move-is-charged-to-the-last](status-next-move-is-charged-to-the-last.md) | a guest's next move was charged as stall to its last one |
 | [status-old-narrowing-raises-a-concern-again](status-old-narrowing-raises-a-concern-again.md) | a move to a named host raised `spread_narrowed` |
 | [status-orphans-stall-stands-still](status-orphans-stall-stands-still.md) | the stall of a halted guest stood still once its loss was retracted |
 | [status-outage-never-cleared](status-outage-never-cleared.md) | a page about the store was never cleared if its controller restarted |
@@ -721,6 +732,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-rejected-frames-of-one-end](status-rejected-frames-of-one-end.md) | a move showed the rejected frames of only one of its ends |
 | [status-restart-clears-concerns](status-restart-clears-concerns.md) | a controller that had restarted told the pager that a loss had cleared |
 | [status-restart-renews-a-grace](status-restart-renews-a-grace.md) | a critical concern was only a notice after a controller's restart |
+| [status-restore-calls-a-completed-move-lost](status-restore-calls-a-completed-move-lost.md) | after a restore, a completed move was called lost because its guest had died later |
 | [status-restore-doubts-a-loss](status-restore-doubts-a-loss.md) | after a restore, a proven loss is only presumed until every host is heard |
 | [status-restore-drops-a-label](status-restore-drops-a-label.md) | a restore took a confirmed label from a guest |
 | [status-restore-erases-a-gone-hosts-loss](status-restore-erases-a-gone-hosts-loss.md) | a restore erased a loss that the guest's own host could not tell of |
@@ -730,6 +742,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
 | [status-safe-for-the-boot-before](status-safe-for-the-boot-before.md) | a host was called safe to reboot for a boot that had ended |
 | [status-shown-shutdown-becomes-a-loss](status-shown-shutdown-becomes-a-loss.md) | a VM that was shown as `shut_down` became `lost` when its host rebooted |
+| [status-second-copy-raises-no-alarm](status-second-copy-raises-no-alarm.md) | a VM ran on two hosts with one UUID, and nothing needed attention |
 | [status-silent-rack-leaves-out-split-guests](status-silent-rack-leaves-out-split-guests.md) | a silent rack was said to have 0 guests, though split guests needed it |
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |
 | [store-backup-hangs](store-backup-hangs.md) | a backup waited for ever for a member that had just died |

@@ -123,6 +123,23 @@ test("a click that was meant for a job that has ended does not pause the next", 
   expect(await tab.changes()).toEqual([]);
 });
 
+test("a tremor of the pointer on the next job's button is no aim, and a return to it is", async () => {
+  const tab = await stage("/", { jobs: [aJob("one")] });
+  await tab.aim(tab.button("Pause"));
+  tab.answers.jobs = [aJob("one", { state: "completed" }), aJob("two")];
+  await tab.shows("Evacuate two");
+  await tab.pass(1000);
+  const { x, y, width, height } = (await tab.button("Pause").boundingBox())!;
+  await tab.page.mouse.move(x + width / 2 + 1, y + height / 2);
+  await tab.click();
+  expect(await tab.changes()).toEqual([]);
+  await tab.shows("Nothing was sent");
+  await tab.page.mouse.move(0, 0);
+  await tab.aim(tab.button("Pause"));
+  await tab.click();
+  expect(await tab.changes()).toEqual(["jobs/two/pause"]);
+});
+
 test("a pause shows that it waits, and its error lasts only while it is true", async () => {
   const tab = await stage("/", { jobs: [aJob("one")] });
   await tab.button("Pause").waitFor();

@@ -178,6 +178,74 @@ test("a guest in a move is counted neither as running nor as stopped", async () 
   expect(await tab.page.locator(".headline dd").first().textContent()).toBe("0 to 1 of 1");
 });
 
+test("an ended job says that a guest which it moved has been lost since", async () => {
+  const tab = await stage("/jobs", {
+    status: aStatus({ vms: { total: 1, lost: 1 } }),
+    vms: [aGuest({ state: "lost", moved_by: ["one"] })],
+    jobs: [aJob("one", { state: "completed" }), aJob("two", { state: "completed" })],
+  });
+  await tab.shows("1 moved guest now lost");
+  const marked = tab.page.getByRole("row", { name: "now lost" }).getByRole("link");
+  expect(await marked.allTextContents()).toEqual(["Evacuate one"]);
+});
+
+test("a failed job counts the memory of its lost guests, and never shows 100%", async () => {
+  const moved = { state: "failed", bytes_done: 2 ** 30, bytes_total: 2 ** 30 } as const;
+  const tab = await stage("/jobs/one", {
+    jobs: [aJob("one", { ...moved, bytes_lost: 2 ** 31 }), aJob("two", moved)],
+  });
+  await tab.shows("33%");
+  await tab.shows("1 GiB of 3 GiB");
+  await tab.visit("/jobs/two");
+  await tab.shows("99%");
+});
+
+test("a single move has no hosts to count", async () => {
+  const request = { kind: "migrate", vm: "db" } as const;
+  const tab = await stage("/", { jobs: [aJob("one", { kind: "migrate", request })] });
+  await tab.shows("Throughput");
+  expect(await tab.page.getByText("Hosts done").count()).toBe(0);
+});
+
+test("a pre-copy is told apart from the wait before it, and misses no page", async () => {
+  const timeline = [{ ...ABORT, kind: "migration" as const, state: "preparing", time: 10 }];
+  const figures = { bytes_done: 63, bytes_total: 100, pages_missing: 16384, copy_began_at: 40 };
+  const tab = await stage("/migrations/move", {
+    status: aStatus({ time: 45 }),
+    "migrations/move": aMove({ state: "preparing", ended_at: undefined, timeline, ...figures }),
+  });
+  await tab.page.getByRole("row", { name: "preparing 30 s" }).waitFor();
+  await tab.page.getByRole("row", { name: "pre-copy 5 s" }).waitFor();
+  expect(await tab.page.locator("main").textContent()).not.toContain("16,384");
+});
+
+test("with no leader the headline counts nothing", async () => {
+  const tab = await stage("/", { status: aStatus({ cells: [{ id: "main", available: false }] }) });
+  await tab.shows("Cells led");
+  const counts = await tab.page.locator(".headline dd").allTextContents();
+  expect(counts).toEqual(["?", "?", "?", "?", "?", "0 of 1"]);
+});
+
+test("a concern says when its detail was true", async () => {
+  const lost = { kind: "guest_lost", title: "Guests are lost", advice: "", subjects_are: "vms" };
+  const told = { subjects: ["db"], count: 1, began_at: 1, detail: "db: h1 has no power" };
+  const concerns = [{ ...lost, ...told, severity: "critical" as const, detail_at: 1 }];
+  const tab = await stage("/", { status: aStatus({ concerns }) });
+  await tab.shows(/^db: h1 has no power\. That was at /);
+});
+
+test("a phone shows a link to every page", async () => {
+  const tab = await stage("/");
+  await tab.page.setViewportSize({ width: 360, height: 800 });
+  await tab.shows("Cells led");
+  const links = await tab.page.getByRole("navigation", { name: "Pages" }).getByRole("link").all();
+  expect(links).toHaveLength(7);
+  for (const each of links) {
+    const { x, width } = (await each.boundingBox())!;
+    expect(x + width).toBeLessThanOrEqual(360);
+  }
+});
+
 test("the longest names fit a phone's screen", async () => {
   const name = "m".repeat(63);
   const tab = await stage("/new", {

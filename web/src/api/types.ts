@@ -29,6 +29,7 @@ export interface Status {
 type Counts<State extends string> = { total: number } & Partial<Record<State, number>>;
 
 export interface Concern {
+  detail_at?: number;
   kind: string;
   severity: "notice" | "warning" | "critical";
   title: string;
@@ -73,6 +74,7 @@ export interface Host {
 }
 
 export interface Vm {
+  moved_by?: string[];
   /** Its name, which another guest may have too. */
   id: string;
   uid: string;
@@ -100,6 +102,7 @@ export interface Vm {
 
 export interface Migration {
   id: string;
+  copy_began_at?: number;
   job?: string;
   vm_uid?: string;
   vm: string;
@@ -199,6 +202,7 @@ export interface Job {
   hosts: { total: number; done: number };
   bytes_total: number;
   bytes_done: number;
+  bytes_lost?: number;
   bytes_per_s: number;
   time_left_s?: number;
   stall_s: number;

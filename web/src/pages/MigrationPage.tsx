@@ -55,6 +55,12 @@ function storyOf(m: Migration) {
 const lossOf = ({ id, state, reason }: Vm) =>
   `${id} is ${words(state)}${reason ? `: ${reason}` : ""}.`;
 
+/** Until the handover the guest has every page on its source, though none is final at the other end. */
+function pagesMissing({ state, pages_missing }: Migration) {
+  if (state === "queued" || state === "preparing") return "–";
+  return pages_missing === undefined ? "unknown" : number(pages_missing);
+}
+
 function PageMap({ migration }: { migration: Migration }) {
   const { page_map = [], missing_ranges = [], state, memory_mib } = migration;
   const parts = page_map.length > 0 ? page_map : Array<number>(PARTS).fill(0);
@@ -85,8 +91,17 @@ interface Stretch extends FleetEvent {
   rejected: number;
 }
 
+/** The state `preparing` covers both the wait for a move's turn and its pre-copy. */
+function stepsOf({ timeline = [], copy_began_at: time }: Migration) {
+  const events = timeline.filter(({ kind }) => kind === "migration");
+  const index = events.findLastIndex((event) => event.state === "preparing" && event.time <= time!);
+  if (!time || index < 0) return events;
+  const preCopy = { ...events[index], id: "pre-copy", state: "pre-copy", message: "", time };
+  return events.toSpliced(index + 1, 0, preCopy);
+}
+
 function Timeline({ migration, now }: { migration: Migration; now: number }) {
-  const events = (migration.timeline ?? []).filter(({ kind }) => kind === "migration");
+  const events = stepsOf(migration);
   const stretches = events.map((event, index): Stretch => {
     const until = events[index + 1]?.time ?? (migration.ended_at ? undefined : now);
     const rejected =
@@ -183,8 +198,7 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
                       {percent(arrived(m))} <small>of {bytes(m.bytes_total)}</small>
                     </>
                   ),
-                "Pages missing":
-                  m.pages_missing === undefined ? "unknown" : number(m.pages_missing),
+                "Pages missing": pagesMissing(m),
                 "Blocked vCPUs": m.ended_at ? "–" : (m.blocked_vcpus ?? "unknown"),
                 Stall: stall(m),
                 Pauses: (

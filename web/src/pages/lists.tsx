@@ -8,6 +8,7 @@ import { byName } from "../model/lists";
 import { Bar, Choices, HostLink, Loaded, Panel, State, toneOfState } from "../parts/basics";
 import { countsAs, lookOf, LOOKS } from "../parts/FleetMap";
 import { EventTable, GuestTable, MigrationTable } from "../parts/listings";
+import { LostSince } from "../parts/losses";
 import { Table } from "../parts/Table";
 import { link } from "../route";
 
@@ -25,7 +26,11 @@ export function JobList() {
             empty="No jobs."
             columns={{
               Job: (job) => <a href={link(`jobs/${job.id}`)}>{jobTitle(job)}</a>,
-              State: (job) => <State is={job.state} />,
+              State: (job) => (
+                <>
+                  <State is={job.state} /> <LostSince job={job} />
+                </>
+              ),
               Progress: (job) => (
                 <>
                   <Bar share={progressOf(job)} tone={toneOfState(job.state)} />{" "}

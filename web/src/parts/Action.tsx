@@ -7,9 +7,18 @@ const REACTION_MS = 500; // a click this soon after a change was aimed before it
 const WATCH_EVERY_MS = 100;
 const SLACK_PX = 4; // less than the gap between any two buttons
 
+interface Point {
+  x: number;
+  y: number;
+}
+
+/** Where the pointer was before its present move. A button hears of that move first. */
+let pointer: Point | undefined;
+addEventListener("pointermove", ({ clientX: x, clientY: y }) => (pointer = { x, y }));
+
 /** Tells whether the pointer came to a button, or the button to the pointer. */
 class Aim {
-  private place?: { x: number; y: number };
+  private place?: Point;
   private placedAt = 0;
   private wasApproached = false;
 
@@ -24,6 +33,13 @@ class Aim {
   approach(button: Element) {
     this.watch(button);
     this.wasApproached = true;
+  }
+
+  /** A pointer comes to a button only across its edge. A tremor on top of one is no aim. */
+  notePointer(button: Element, from: Point | undefined) {
+    const { left, right, top, bottom } = button.getBoundingClientRect();
+    const wasOnIt = from && from.x >= left && from.x <= right && from.y >= top && from.y <= bottom;
+    if (!wasOnIt) this.approach(button);
   }
 
   leave() {
@@ -80,7 +96,7 @@ export function Action({ act, children, ...looks }: Props) {
         ref={button}
         type="button"
         aria-busy={state === "waiting"}
-        onPointerMove={approach}
+        onPointerMove={() => aim.notePointer(button.current!, pointer)}
         onPointerDown={({ pointerType }) => pointerType !== "mouse" && approach()}
         onPointerLeave={({ pointerType }) => pointerType === "mouse" && aim.leave()}
         onBlur={() => state === "missed" && setState(undefined)}

@@ -1,8 +1,9 @@
 // Shows the controller's list of concerns. The dashboard makes no judgement of its own.
 
+import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
 import type { Concern, Status } from "../api/types";
-import { count, duration, number, sentence } from "../model/format";
+import { count, duration, moment, number, sentence } from "../model/format";
 import { link } from "../route";
 import { Facts, Icon, type Tone, toneOfState } from "./basics";
 
@@ -25,7 +26,7 @@ function Subjects({ subjects, subjects_are, count }: Concern) {
 }
 
 function Told({ concern, now }: { concern: Concern; now: number }) {
-  const { severity, title, detail, advice, began_at } = concern;
+  const { severity, title, detail, detail_at, advice, began_at } = concern;
   const age = duration(Math.max(1, Math.round(now - began_at)));
   return (
     <div class="told">
@@ -35,7 +36,11 @@ function Told({ concern, now }: { concern: Concern; now: number }) {
           {severity}, for {age}
         </small>
       </h2>
-      {detail && <p>{sentence(detail)}.</p>}
+      {detail && (
+        <p>
+          {sentence(detail)}. {detail_at && <small>That was at {moment(detail_at)}.</small>}
+        </p>
+      )}
       <Subjects {...concern} />
       <p class="advice">{advice}</p>
     </div>
@@ -63,14 +68,15 @@ function Counts({ hosts, vms, cells }: Status) {
   const { running = 0, migrating = 0, unknown = 0, lost = 0 } = vms;
   const { unreachable = 0, dead = 0 } = hosts;
   const led = cells.filter((cell) => cell.available).length;
+  const ifLed = (figure: ComponentChildren) => (led > 0 || cells.length === 0 ? figure : "?");
   return (
     <Facts
       of={{
-        "Guests running": <Share part={running} upTo={running + migrating} of={vms.total} />,
-        "In a move": number(migrating),
-        "Out of sight": number(unknown),
+        "Guests running": ifLed(<Share part={running} upTo={running + migrating} of={vms.total} />),
+        "In a move": ifLed(number(migrating)),
+        "Out of sight": ifLed(number(unknown)),
         Lost: lost > 0 || led === cells.length ? number(lost) : "?",
-        "Hosts up": <Share part={hosts.total - unreachable - dead} of={hosts.total} />,
+        "Hosts up": ifLed(<Share part={hosts.total - unreachable - dead} of={hosts.total} />),
         "Cells led": <Share part={led} of={cells.length} />,
       }}
     />

@@ -1,5 +1,5 @@
 import type { Job } from "../api/types";
-import { hasEnded, progressOf } from "../model/progress";
+import { bytesToMove, hasEnded, progressOf } from "../model/progress";
 import {
   bytes,
   capitalised,
@@ -18,6 +18,7 @@ import { link } from "../route";
 import { Facts, Icon, Panel, State } from "./basics";
 import { JobCharts } from "./JobCharts";
 import { Controls, Failures, isSteerable, useChanges } from "./JobControls";
+import { LostSince } from "./losses";
 
 function canaryText({ state, hosts = [], ahead = [], soak_left_s }: NonNullable<Job["canary"]>) {
   const named = hosts.filter((host) => !ahead.includes(host));
@@ -96,7 +97,8 @@ export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
     <Panel
       title={
         <>
-          <a href={link(`jobs/${job.id}`)}>{jobTitle(job)}</a> <State is={job.state} />
+          <a href={link(`jobs/${job.id}`)}>{jobTitle(job)}</a> <State is={job.state} />{" "}
+          <LostSince job={job} />
         </>
       }
       aside={
@@ -120,14 +122,16 @@ export function JobPanel({ job, mayChange }: { job: Job; mayChange: boolean }) {
           Progress: percent(progressOf(job)),
           Copied: (
             <>
-              {bytes(job.bytes_done)} <small>of {bytes(job.bytes_total)}</small>
+              {bytes(job.bytes_done)} <small>of {bytes(bytesToMove(job))}</small>
             </>
           ),
-          "Hosts done": (
-            <>
-              {number(job.hosts.done)} <small>of {number(job.hosts.total)}</small>
-            </>
-          ),
+          ...(job.kind !== "migrate" && {
+            "Hosts done": (
+              <>
+                {number(job.hosts.done)} <small>of {number(job.hosts.total)}</small>
+              </>
+            ),
+          }),
           Throughput: hasEnded(job) ? "–" : rate(job.bytes_per_s),
           "Time left": job.time_left_s ? (
             <>
