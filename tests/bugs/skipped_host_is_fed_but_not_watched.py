@@ -27,8 +27,9 @@ def check():
     until(lambda: fleet.get(f"hosts/{host}").get("patch_level") == "new", "its level", 60)
     first.write_text("1")
     until(lambda: fleet.get(job)["state"] == "halted", "the failed patch", 60)
-    for verb in "skip", "uncordon":
-        fleet.post(f"hosts/{host}/{verb}")
+    fleet.post(f"hosts/{host}/skip")
+    uncordon = lambda: fleet.call("POST", f"/v1/hosts/{host}/uncordon")[0] == 200
+    until(uncordon, "the patch's lock to be freed", 60)
     fleet.post(f"{job}/resume")
     until(lambda: len(list(runs.iterdir())) == 2, "the next patch, which never ends", 60)
     until(lambda: fleet.get(f"hosts/{host}")["state"] == "in_service", "its opening", 60)
