@@ -9,7 +9,7 @@
 | `link-mbit = ""`, `forwarding = ""` | 0, and false | refused |
 | `link-mbit = 25.000` | 25 | refused, as it may mean 25,000 |
 | the heading `node rack cell` | a host | refused |
-| a host's line with an empty rack | its cell was its rack | refused, if another line has that cell |
+| a host's line with an empty rack | its cell was its rack | refused, if another line has that cell and no full line has such a rack |
 
 Two tabs may be an empty column or only alignment, so they alone are not refused. If no line has a rack, the controllers refuse each host for naming another cell than the file.
 

@@ -61,12 +61,14 @@ bool is_heading(const Words& words) {
 struct HostLines {
   HostsFile hosts;
   std::vector<Words> of_two_words;
+  std::set<std::string> sure_racks{"default"};  // with those of the lines that have every column
 };
 
 // Spaces can't show an empty column, so a line that lacks its rack has its cell in that place.
 Result<> check_columns(const HostLines& lines) {
   for (const Words& words : lines.of_two_words) {
-    if (words[1] == "default" || !lines.hosts.cells.contains(CellId(words[1]))) continue;
+    if (lines.sure_racks.contains(words[1])) continue;
+    if (!lines.hosts.cells.contains(CellId(words[1]))) continue;
     return fail(
         fmt::format("{0} has the cell {1} in the place of its rack: write '{0} default {1}', "
                     "or '{0} {1} default' if that is its rack",
@@ -85,6 +87,7 @@ Result<> add_host(HostLines& lines, Words words) {
   if (words.size() > 3) return fail("expected the names of a host, its rack and its cell");
   if (is_heading(words)) return fail("this looks like a heading, so put a # before it");
   if (words.size() == 2) lines.of_two_words.push_back(words);
+  if (words.size() == 3) lines.sure_racks.insert(words[1]);
   words.resize(3, "default");
   if (!hosts.homes.emplace(words[0], words[2]).second) return fail("this host is listed twice");
   hosts.cells[CellId(words[2])].push_back({.name = words[0], .rack = words[1]});

@@ -56,6 +56,11 @@ TEST_F(HostsFileTest, AnEmptyColumnDoesNotMakeACellARack) {
   EXPECT_TRUE(load("h1 east default\nh2 r1 east\nh3 default\nh4"));
 }
 
+TEST_F(HostsFileTest, ACellMayBeNamedAfterARack) {
+  ASSERT_TRUE(load("h1 r1\nh2 r1 r1"));
+  EXPECT_EQ(file.get()->cells.at(CellId("default")).at(0).rack, "r1");
+}
+
 TEST_F(HostsFileTest, ASpaceInARulesSelectorIsNamed) {
   const char* rules = R"({"policies": [{"name": "db", "selector": "tier=db, gpu"}]})";
   ASSERT_TRUE(write_file(path, rules, Readers::kOwner));
