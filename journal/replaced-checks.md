@@ -603,3 +603,6 @@ The fix that let a host restore a saved VM by itself broke P97, and [was taken b
 | --- | --- |
 | `saved_vm_cannot_be_restored` | it demands the same, and is an expected failure |
 | its `file`, `reboot` and `enrolled` | they demanded that restore, and went with it. `twin`, `twin file` and `twin enrolled` demand that no second copy runs, and `deleted` that the memory outlasts a refusal |
+## Blocked vCPUs in the dashboard's night
+`web/test/night.test.ts` demanded two blocked vCPUs behind its cut, which [is true only if the cut comes before half of the memory has arrived](bugs/suite-night-counts-a-vcpu-that-runs.md).
+It now demands exactly one for each half that lacks a page, and at least one. So it demands two in every run that it could pass before. Its timing and workload are the same. This has had no independent check yet.

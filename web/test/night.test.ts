@@ -43,6 +43,18 @@ const press = (name: string) =>
 const fact = (name: string, value: RegExp) =>
   page.locator(".facts div", { hasText: name }).locator("dd", { hasText: value }).waitFor();
 
+/** Of the move on this page. Each of its guest's two vCPUs keeps to its own half of the memory. */
+async function vcpusThatLackPages() {
+  await page.waitForURL(/#\/migrations\/./);
+  const headers = { Authorization: `Bearer ${readOnlyToken.trim()}` };
+  const answer = await page.request.get(page.url().replace("/#/", "/v1/"), { headers });
+  const parts: number[] = (await answer.json()).page_map;
+  const halves = [parts.slice(0, parts.length / 2), parts.slice(parts.length / 2)];
+  const lacking = halves.filter((half) => half.some((held) => held < 255)).length;
+  expect(lacking).toBeGreaterThan(0);
+  return lacking;
+}
+
 async function dryRun(hosts: string) {
   await page.getByLabel("Hosts or racks").fill(hosts);
   await page.keyboard.press("Enter");
@@ -130,7 +142,7 @@ describe("the dashboard", { timeout: 2 * PATIENCE_MS }, () => {
 
   test("follows one migration through its pause, into a new epoch", async () => {
     await page.getByRole("row", { name: "paused" }).first().getByRole("link").press("Enter");
-    await fact("Blocked vCPUs", /^2$/);
+    await fact("Blocked vCPUs", new RegExp(`^${await vcpusThatLackPages()}$`));
     await lab("fault", "heal");
     await page
       .locator(".stretches")
