@@ -41,6 +41,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-storage-blip-kills-a-vm-that-goes-back](libvirt-storage-blip-kills-a-vm-that-goes-back.md) | a second of failed reads in a handover ended the source's QEMU, or a disk |
 | [rolls-faulty-switch-halts-a-roll-later](rolls-faulty-switch-halts-a-roll-later.md) | a roll halted for a switch that it had seen fail without the patch |
 | [rolls-slow-uplink-fails-a-sound-host](rolls-slow-uplink-fails-a-sound-host.md) | a slow uplink failed a sound canary |
+| [status-second-copy-raises-no-alarm](status-second-copy-raises-no-alarm.md) | a VM ran on two hosts with one UUID, and nothing needed attention |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
@@ -52,6 +53,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 ## Fixed (740)
 ## Fixed (747)
 ## Fixed (759)
+## Fixed (761)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -742,7 +744,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-returning-controller-clears-a-loss](status-returning-controller-clears-a-loss.md) | a controller that had been cut off announced a loss as cleared |
 | [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
 | [status-safe-for-the-boot-before](status-safe-for-the-boot-before.md) | a host was called safe to reboot for a boot that had ended |
-| [status-second-copy-raises-no-alarm](status-second-copy-raises-no-alarm.md) | a VM ran on two hosts with one UUID, and nothing needed attention |
 | [status-shown-shutdown-becomes-a-loss](status-shown-shutdown-becomes-a-loss.md) | a VM that was shown as `shut_down` became `lost` when its host rebooted |
 | [status-silent-rack-leaves-out-split-guests](status-silent-rack-leaves-out-split-guests.md) | a silent rack was said to have 0 guests, though split guests needed it |
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |
@@ -790,6 +791,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-linux-never-boots](suite-linux-never-boots.md) | the lab's Linux guest now and then hung as it booted |
 | [suite-members-databases-differ](suite-members-databases-differ.md) | a reproducer waited for a checkpoint that could never be so large |
 | [suite-mixed-roll-waits-for-the-wrong-attempt](suite-mixed-roll-waits-for-the-wrong-attempt.md) | a test changed leaders before the patch that it waited for |
+| [suite-night-counts-a-vcpu-that-runs](suite-night-counts-a-vcpu-that-runs.md) | a browser test waited for two blocked vCPUs, and only one had reason to block |
 | [suite-races-in-tests](suite-races-in-tests.md) | several tests could fail, or miss a fault, by their own timing |
 | [suite-record-on-a-disk-adds-waits](suite-record-on-a-disk-adds-waits.md) | a unit test's guest counted waits for its own record |
 | [suite-scenes-share-a-core](suite-scenes-share-a-core.md) | two scenes loaded the same core, and one failed |
