@@ -19,6 +19,8 @@ constexpr double kSecondsToReserveGib = 3;
 // Another move of the same source takes about this long to show which end of a path is slow.
 constexpr Duration kTimeToTellEnds = 10s;
 constexpr uint32_t kVainRedials = 3;
+// Shorter moves show how long orders take, and not how quickly their source sends.
+constexpr double kSecondsToShowRate = 3;
 
 double gib_being_reserved(const Host& destination) {
   double gib = 0;
@@ -161,6 +163,16 @@ bool has_other_witness(const Model& model, const Migration& migration) {
   return std::ranges::any_of(*migration.source->migrations, is_witness);
 }
 
+// How long the move would take if it began again elsewhere, by what its source has lately reached
+// with sound hosts; 0 if that is not known. The planner goes by the best that the cell has seen.
+double seconds_to_send_again(const Migration& migration) {
+  const Departures::Sum shown = migration.source->experience->departures.sum([&](const Host& to) {
+    return &to != migration.destination && to.experience->receives.rate == 0;
+  });
+  if (shown.seconds < kSecondsToShowRate || shown.bytes == 0) return 0;
+  return (migration.progress->figures.bytes_done() + bytes_left(migration)) / shown.rate();
+}
+
 Pace pace_of(const Layout& layout, const Migration& migration) {
   return pace_of(layout, migration.source->index_in_plan, migration.destination->index_in_plan,
                  kNone);
@@ -232,7 +244,9 @@ std::optional<Doubt> doubt_about(const Model& model, const Layout& layout,
         fmt::format("its pre-copy to {} was cut, and another host should be quicker", name)};
   }
   if (!pace.is_slow()) return std::nullopt;
-  double stay_s = left / from_mbit(pace.mbit);
+  // Its hosts are called slow for what they did earlier, and this move may be doing better.
+  const double rate = std::max(from_mbit(pace.mbit), migration.speedometer->smooth_rate);
+  double stay_s = left / rate;
   const PathExperience* path = find_path(model, migration);
   if (migration.destination->experience->receives.rate == 0 && path &&
       path->slow.source_showed == 0) {
@@ -241,12 +255,14 @@ std::optional<Doubt> doubt_about(const Model& model, const Layout& layout,
         has_other_witness(model, migration)) {
       return std::nullopt;
     }
-    stay_s -= done / from_mbit(pace.mbit);
+    stay_s -= done / rate;
   }
-  return Doubt{(stay_s - restart_s) / (2 * margin) * scale,
+  const double worth_s = (stay_s - restart_s) / (2 * margin);
+  if (seconds_to_send_again(migration) >= worth_s) return std::nullopt;
+  return Doubt{worth_s * scale,
                fmt::format("pages reached {} at only {:.0f} Mbit/s, and another host should be "
                            "quicker",
-                           name, std::ceil(pace.mbit))};
+                           name, std::ceil(to_mbit(rate)))};
 }
 
 void abort_stuck_migrations(Model& model) {

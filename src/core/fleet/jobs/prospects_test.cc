@@ -166,6 +166,39 @@ TEST_F(GreyHosts, AHostThatIsAvoidedAsSlowAfterItsPatchHoldsTheRoll) {
   EXPECT_THAT(rig.job().held(), HasSubstr("r0h1 is much slower"));
 }
 
+// The source sends two guests, too small to get it called slow. Its third crawls to a slow host.
+size_t restarts_with_source_slowed_by(uint64_t slowdown) {
+  Rig rig(1, 4, 4 << 20);
+  rig.hosts.precopies = true;
+  for (auto& [name, host] : rig.hosts.hosts) host.self.set_link_mbit(10'000);
+  const auto move = [&](const std::string& vm, const std::string& from, const std::string& to) {
+    rig.create(vm, from, from == "r0h0" ? 1024 : 4096);
+    rig.submit(fmt::format("kind: migrate vm: '{}' destination: '{}' mode: hybrid", vm, to), vm);
+    rig.finish(vm);
+  };
+  rig.hosts["r0h1"].slowdown = 6;
+  move("quick", "r0h2", "r0h3");
+  move("slow", "r0h2", "r0h1");
+  move("quick-again", "r0h2", "r0h3");
+  rig.hosts["r0h0"].slowdown = slowdown;
+  move("first", "r0h0", "r0h2");
+  move("second", "r0h0", "r0h3");
+  rig.create("third", "r0h0", 64 << 10);
+  for (const char* host : {"r0h2", "r0h3"}) rig.hosts[host].cut = true;
+  rig.run(4s);
+  rig.submit("hosts: 'r0h0' mode: hybrid");
+  EXPECT_TRUE(rig.run_until([&] { return !rig.cell->migrations({.active = true}).empty(); }));
+  rig.run(2s);
+  for (const char* host : {"r0h2", "r0h3"}) rig.hosts[host].cut = false;
+  rig.run(1min);
+  return rig.cell->migrations({.states = {"aborted"}}).size();
+}
+
+TEST(Restarts, APrecopyLeavesASlowHostOnlyIfItsSourceCouldDoBetter) {
+  EXPECT_EQ(restarts_with_source_slowed_by(1), 1U);
+  EXPECT_EQ(restarts_with_source_slowed_by(3), 0U);
+}
+
 class StarvedUplinks : public ::testing::Test {
  protected:
   StarvedUplinks() {

@@ -7,6 +7,7 @@
 namespace ferry::fleet {
 namespace {
 
+constexpr size_t kDeparturesKept = 4;
 constexpr size_t kOutagesKept = 16;
 // A longer outage is a repair or a switch's reboot, and no worse a sign than one of this length.
 constexpr Duration kLongestCounted = 60s;
@@ -53,6 +54,21 @@ double Outages::share_down(Time now) const {
     down += std::min(spell.ended - spell.began, kLongestCounted);
   }
   return worst;
+}
+
+void Departures::add(const Host& destination, double bytes, double seconds) {
+  if (moves_.size() == kDeparturesKept) moves_.erase(moves_.begin());
+  moves_.emplace_back(&destination, Sum{bytes, seconds});
+}
+
+Departures::Sum Departures::sum(const std::function<bool(const Host&)>& counts_destination) const {
+  Sum all;
+  for (const auto& [destination, move] : moves_) {
+    if (!counts_destination(*destination)) continue;
+    all.bytes += move.bytes;
+    all.seconds += move.seconds;
+  }
+  return all;
 }
 
 void Setbacks::add(Time now, double lost_s) {

@@ -3,6 +3,7 @@
 // (planner/pace.h). None of it is stored, and no verdict about a guest rests on it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -61,9 +62,27 @@ struct Slowness {
   Time seen_at;  // the latest of those moves
 };
 
+// A host's last few moves that completed with no pause and no cap, each timed from its release.
+class Departures {
+ public:
+  void add(const Host& destination, double bytes, double seconds);
+
+  struct Sum {
+    double bytes = 0;
+    double seconds = 0;
+
+    double rate() const { return seconds > 0 ? bytes / seconds : 0; }
+  };
+  Sum sum(const std::function<bool(const Host&)>& counts_destination) const;
+
+ private:
+  std::vector<std::pair<const Host*, Sum>> moves_;  // oldest first
+};
+
 struct HostExperience {
   double bytes_sent = 0;
   double bytes_received = 0;
+  Departures departures;
   Slowness sends;
   Slowness receives;
   std::set<std::string> failed_arrivals;  // their guests or sources, since a guest last arrived
@@ -116,7 +135,8 @@ struct Speedometer {
   Time read_at;
   double bytes = 0;
   double span_s = 0;
-  double sure_rate = 0;  // no more than over the reading before too, as pages may come in a burst
+  double sure_rate = 0;    // no more than over the reading before too, as pages may come in a burst
+  double smooth_rate = 0;  // over about the last ten seconds
   // Its readings in a row that were slow, and its hosts' totals when they began.
   struct Streak {
     int readings = 0;

@@ -1,5 +1,6 @@
 #include "core/fleet/status/learner.h"
 
+#include <cmath>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -9,6 +10,7 @@ namespace ferry::fleet {
 namespace {
 
 constexpr Duration kShortestReading = 500ms;
+constexpr double kSmoothingS = 10;
 // A move is slow only after so many slow readings in a row, over so long.
 constexpr int kReadingsToShowSpeed = 3;
 constexpr Duration kTimeToShowSpeed = 3s;
@@ -128,6 +130,8 @@ bool Learner::read_speed(const Migration& move) {
   const double over_both = (meter.rate * before_s + bytes) / (before_s + meter.span_s);
   meter.rate = bytes / meter.span_s;
   meter.sure_rate = std::min(meter.rate, over_both);
+  const double weight = before_s > 0 ? -std::expm1(-meter.span_s / kSmoothingS) : 1;
+  meter.smooth_rate += weight * (meter.rate - meter.smooth_rate);
   meter.read_at = progress.sampled_at;
   meter.bytes = progress.sampled_bytes;
   return true;
@@ -347,6 +351,13 @@ void Learner::clear_mended_hosts(const Migration& arrived) {
 void Learner::note_arrival(const Migration& migration) {
   count_bytes(migration);
   clear_mended_hosts(migration);
+  const api::Migration& figures = migration.progress->figures;
+  if (migration.released_at && !migration.was_held_back && figures.pauses() == 0 &&
+      migration.spec.bandwidth_mbit() == 0) {
+    migration.source->experience.value_.departures.add(
+        *migration.destination, figures.bytes_total(),
+        to_seconds(model_.now() - *migration.released_at));
+  }
   HostExperience& host = migration.destination->experience.value_;
   host.failed_arrivals.clear();
   host.refusals = {};
