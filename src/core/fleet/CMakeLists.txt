@@ -6,7 +6,7 @@ ferry_test(concerns_test status/concerns_test.cc LINKS ferry_concerns)
 
 ferry_library(ferry_planner
   planner/course.cc planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/trial.cc
-  planner/make_room.cc planner/pace.cc planner/packing.cc planner/spread.cc planner/waves.cc
+  planner/gathering.cc planner/make_room.cc planner/pace.cc planner/packing.cc planner/spread.cc planner/waves.cc
   LINKS ferry_base ferry_wire)
 
 # Lowest layer first.
@@ -45,6 +45,7 @@ ferry_test(fleet_test
   jobs/prospects_test.cc model/experience_test.cc planner/pace_test.cc
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
   jobs/confirmed_test.cc jobs/put_off_test.cc jobs/weekend_test.cc
+  dispatch/pace_of_a_roll_test.cc
   jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc
   observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc

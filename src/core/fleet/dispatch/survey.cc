@@ -14,6 +14,7 @@
 #include "core/fleet/jobs/turns.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/model/node_room.h"
+#include "core/fleet/planner/gathering.h"
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/spread.h"
 #include "core/fleet/status/job_views.h"
@@ -30,6 +31,8 @@ using FlowStage = Layout::Flow::Stage;
 constexpr double kReleaseLeadS = 0.03;
 // A shorter pause is probably a stream being replaced, and will want its links back at once.
 constexpr Duration kLongPause = 2s;
+// A smaller roll has too few waves to gain much from wider ones.
+constexpr size_t kHostsOfALargeRoll = 20;
 
 // After a job's ceiling is lowered, other cells may have more in flight than their new shares.
 uint32_t moves_beyond_other_shares(const Job& job) {
@@ -95,6 +98,12 @@ uint32_t uplink_flows(const Peaks& peaks, const std::string& rack) {
   return std::max<uint32_t>(std::lround(*peak / peaks.flow), 1) + 1;
 }
 
+bool is_in_full_swing(const Job& job) {
+  const auto is_proven = [](const Host* host) { return host->attempt().is_proven(); };
+  return job.is(api::JobRequest::rolling) && job.status->hosts.size() >= kHostsOfALargeRoll &&
+         std::ranges::any_of(job.status->hosts, is_proven);
+}
+
 }  // namespace
 
 bool lacks_network(const Model& model, const Host& host) {
@@ -122,6 +131,8 @@ Survey::Survey(const Model& model, Scope scope, const Job* proposed) : model_(mo
   add_experience(model, layout);
   for (Index index = 0; index < jobs.size(); ++index) {
     if (jobs[index]->is(api::JobRequest::migrate)) add_migrant(index, jobs[index] == proposed);
+    Layout::Job& rules = layout.jobs[index];
+    rules.is_short_of_room = rules.is_in_full_swing && RoomStock(layout, index).is_short();
   }
   layout.guests.reserve(scope == Scope::kWaves ? model.vms().size() : 0);
   for (Index index = 0; index < hosts.size(); ++index) {
@@ -169,7 +180,8 @@ void Survey::add_job(const Job& job) {
            Treatment().mode(request).value_or(model_.settings.default_mode) == wire::HYBRID,
        .paused = !job.may_start_moves(),
        .urgent = request.urgent(),
-       .awaits_freed_room = awaits_freed_room(model_, job)});
+       .awaits_freed_room = awaits_freed_room(model_, job),
+       .is_in_full_swing = is_in_full_swing(job)});
   for (const auto& [hardware, allowance] : job.watch.allowances) {
     layout.jobs.back().hosts_to_begin.push_back(allowance.to_empty);
   }
@@ -227,6 +239,7 @@ void Survey::add_host(const Host& host, const Job* proposed) {
   layout.hosts.back().is_slow_source = is_slow_source(host);
   layout.hosts.back().best_mbit = to_mbit(host.watch.best_rate);
   layout.hosts.back().has_sent = host.plan.has_sent;
+  layout.hosts.back().used_pages = used;
   rules_.add_host(*host.report);
   layout.hosts.back().kind =
       kinds_.add(*host.report, note_namesakes(host), layout.hosts.back().open);

@@ -90,6 +90,7 @@ struct Layout {
     bool has_sent = false;        // in its roll
     Label untried_kind = 0;       // its hardware, if its roll has yet to see a canary of that pass
     bool has_failed = false;      // in its job, or was skipped
+    uint64_t used_pages = 0;      // with what is on its way here; a rehearsal does not update it
   };
 
   // A guest that a job has yet to move.
@@ -165,6 +166,10 @@ struct Layout {
     bool awaits_freed_room =
         false;  // a guest has stepped aside, and its old host has yet to say so
     std::vector<uint32_t> hosts_to_begin;  // for each kind of hardware; empty = no limit
+    // It is a large roll, and a host has proven its patch. Only then does it change its ways to end
+    // sooner. A rehearsal never does, since it asks only whether the guests fit.
+    bool is_in_full_swing = false;
+    bool is_short_of_room = false;  // see gathering.h
   };
 
   std::vector<Rack> racks;

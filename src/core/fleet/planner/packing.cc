@@ -61,11 +61,14 @@ Index Packing::tightest(const Layout::Guest& guest, const std::vector<Index>& ho
 Index Packing::find(const Layout::Guest& guest, Reach reach, Index except) const {
   const Index rack = layout_.hosts[guest.host].rack;
   const auto search = [&](const Pool& pool, Reach within) {
-    const Index near = tightest(guest, pool.by_rack[rack], within, except);
+    const Index near = prefers_holes_ ? kNone : tightest(guest, pool.by_rack[rack], within, except);
     return near != kNone ? near : tightest(guest, pool.all, within, except);
   };
   Index host = search(patched_, Reach::kPatched);
-  if (host == kNone && reach != Reach::kPatched) host = search(unpatched_, Reach::kUnpatched);
+  if (reach != Reach::kPatched && (host == kNone || prefers_holes_)) {
+    const Index hole = search(unpatched_, Reach::kUnpatched);
+    if (host == kNone || (hole != kNone && free_pages(hole) < free_pages(host))) host = hole;
+  }
   if (host != kNone || reach != Reach::kNarrowing || guest.label == 0) return host;
   host = search(patched_, reach);
   return host != kNone ? host : search(unpatched_, reach);

@@ -32,6 +32,8 @@ class Packing {
   Index find(const Layout::Guest& guest, Reach reach, Index except = kNone) const;
   // With `frees_room`, others may then take the guest's old room.
   void place(const Layout::Guest& guest, Index host, bool frees_room = false);
+  // From now on a guest takes the tightest place within its reach, patched or not, in any rack.
+  void prefer_holes() { prefers_holes_ = true; }
   void leave_out(Index host);  // of every later search
   size_t mark() const { return placed_.size(); }
   void go_back_to(size_t mark);
@@ -68,6 +70,7 @@ class Packing {
   std::vector<uint64_t> taken_;  // modulo 2^64, since room may be freed too
   std::vector<uint64_t> rack_room_;
   uint64_t room_ = 0;
+  bool prefers_holes_ = false;
 };
 
 }  // namespace ferry::fleet

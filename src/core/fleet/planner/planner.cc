@@ -347,7 +347,9 @@ class Planner {
     const uint32_t crowd = fills(guest.job) ? host_flows_[host].in : 0;
     const bool follows_own = host_flows_[host].in == 1 && feeder_[host] == guest.host;
     const uint32_t rivals = follows_own ? 0 : host_flows_[host].in;
-    return std::tuple(crowd, halvings, rack_of(host) != rack_of(guest.host), rivals,
+    // Small guests would otherwise cut the empty hosts into pieces that no large guest fits.
+    const uint64_t gap = layout_.jobs[guest.job].is_short_of_room ? room_.free_pages(host) : 0;
+    return std::tuple(crowd, halvings, gap, rack_of(host) != rack_of(guest.host), rivals,
                       exposed_[rack_of(host)], UINT64_MAX - room_.free_pages(host));
   }
 

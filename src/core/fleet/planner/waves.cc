@@ -3,6 +3,7 @@
 #include <map>
 #include <tuple>
 
+#include "core/fleet/planner/gathering.h"
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/packing.h"
 #include "core/fleet/planner/trial.h"
@@ -27,6 +28,7 @@ class WavePlanner {
       : layout_(layout),
         job_(job),
         packing_(layout),
+        stock_(layout, job),
         guests_(layout.hosts.size()),
         load_(layout.hosts.size()),
         rack_sending_(layout.racks.size()),
@@ -36,6 +38,7 @@ class WavePlanner {
   Wave plan() && {
     survey();
     if (!candidates_.empty() || !under_way_) {
+      if (gathers_room()) packing_.prefer_holes();
       place_those_emptying();
       const std::vector<Index> all = candidates_;
       if (wave_.give_back == kNone) choose(Reach::kUnpatched);
@@ -134,6 +137,10 @@ class WavePlanner {
     return ceiling ? std::min(width, ceiling) : width;
   }
 
+  bool gathers_room() const {
+    return layout_.jobs[job_].is_short_of_room && stock_.is_worth_gathering();
+  }
+
   bool is_half_done() const { return 2 * done_ >= hosts_; }
 
   // An outage freezes no guest in its pre-copy, so such moves cost no stall for being many at once.
@@ -226,7 +233,7 @@ class WavePlanner {
     while (misfits < kMaxMisfits || !under_way_) {
       any_held_back |= std::erase_if(candidates_, is_held_back) > 0;
       if (!below(emptying_.size(), most_emptying())) break;
-      const bool onto_unpatched = begun_ < first_wave() || !under_way_;
+      const bool onto_unpatched = begun_ < first_wave() || !under_way_ || gathers_room();
       std::erase_if(candidates_, [&](Index host) {
         const bool crowded = !below(rack_sending_[layout_.hosts[host].rack], per_rack);
         return packing_.is_needed(host) || (load_[host] > 0 && crowded && under_way_) ||
@@ -257,6 +264,7 @@ class WavePlanner {
     ++rack_emptying_[rack];
     ++begun_;
     ++rack_begun_[rack];
+    stock_.begin(layout_.hosts[host]);
     if (load_[host] > 0) ++rack_sending_[rack];
     under_way_ = true;
   }
@@ -264,6 +272,7 @@ class WavePlanner {
   const Layout& layout_;
   const Index job_;
   Packing packing_;
+  RoomStock stock_;
   std::vector<Guests> guests_;
   std::vector<uint64_t> load_;
   std::vector<uint32_t> rack_sending_;

@@ -19,9 +19,9 @@ struct Wave {
 };
 
 // Which hosts a rolling job empties next. A host's turn comes when its guests fit on patched hosts,
-// so that they move once. Only the first few hosts, and any needed to get unstuck, are emptied onto
-// unpatched ones. Once half of the hosts are done, those that will take longest go first, or they
-// would end the roll alone (journal/end-of-a-roll.md).
+// so that they move once. Only the first few hosts, and any needed to get unstuck or to gather room
+// (gathering.h), are emptied onto unpatched ones. Once half of the hosts are done, those that will
+// take longest go first, or they would end the roll alone (journal/end-of-a-roll.md).
 Wave plan_wave(const Layout& layout, Index job);
 
 void apply(const Wave& wave, Layout& layout);

@@ -1,0 +1,71 @@
+// What a large roll does to end sooner, and where it stops (journal/width-of-a-roll.md).
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "core/fleet/testing/rig.h"
+
+namespace ferry::fleet::testing::pace_of_a_roll {
+namespace {
+
+constexpr uint64_t kPagesPerStep = 4096;  // so a guest of 1 GiB takes 3.2 s
+constexpr char kRoll[] = "kind: rolling hosts: 'all' patch_level: 'new' ";
+
+// Look-ahead is left out, since a cell of real size is too large for it.
+Settings without_look_ahead() {
+  Settings settings;
+  settings.most_to_look_ahead = 0;
+  return settings;
+}
+
+void fill(Rig& rig, std::initializer_list<uint32_t> sizes_mib, int empty_hosts = 0) {
+  rig.hosts.pages_per_step = kPagesPerStep;
+  rig.hosts.precopies = true;
+  for (auto& [name, host] : rig.hosts.hosts) {
+    host.self.set_link_mbit(2700);
+    if (empty_hosts-- > 0) continue;
+    int guest = 0;
+    for (const uint32_t mib : sizes_mib) rig.create(fmt::format("{}-{}", name, guest++), name, mib);
+  }
+}
+
+// The most hosts that were in each state at once.
+struct Widths {
+  size_t emptying = 0;
+  size_t down = 0;
+
+  void note(const Rig& rig) {
+    const std::vector<api::Host> hosts = rig.cell->hosts();
+    emptying = std::max<size_t>(emptying, std::ranges::count_if(hosts, [](const api::Host& host) {
+                                  return host.state() == api::draining && host.vms() > 0;
+                                }));
+    down = std::max<size_t>(down, std::ranges::count(hosts, api::patching, &api::Host::state));
+  }
+};
+
+Widths roll(Rig& rig, const std::string& request) {
+  Widths widths;
+  rig.after_step = [&] { widths.note(rig); };
+  rig.submit(kRoll + request);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+  rig.after_step = [] {};
+  return widths;
+}
+
+// Each hole takes one host's small guests. Left alone, the holes join the patched room one by one,
+// and in pieces that no large guest fits.
+TEST(GatheringRoom, SmallGuestsTakeHolesSoThatWavesWiden) {
+  Rig rig(2, 12, 512, without_look_ahead());
+  fill(rig, {256, 128, 32, 32}, /*empty_hosts=*/1);
+  EXPECT_GE(roll(rig, "canary_hosts: 0 max_hosts_down: 6").down, 3U);
+  EXPECT_LE(rig.cell->migrations().size(), 23 * 6U);  // no large guest moves twice
+}
+
+TEST(GatheringRoom, NoGuestMovesForRoomThatTheCeilingCouldNotUse) {
+  Rig rig(2, 12, 512, without_look_ahead());
+  fill(rig, {256, 128, 32, 32}, /*empty_hosts=*/2);
+  roll(rig, "canary_hosts: 0 max_hosts_down: 1");
+  EXPECT_EQ(rig.cell->migrations().size(), 22 * 4U);
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing::pace_of_a_roll
