@@ -51,6 +51,41 @@ Widths roll(Rig& rig, const std::string& request) {
   return widths;
 }
 
+TEST(WideRolls, HostsThatOutlastAPatchMakeWayForOthersButNoMoreGoDown) {
+  Rig rig(2, 10, 8192, without_look_ahead());
+  fill(rig, {1024, 1024});
+  const Widths widths = roll(rig, "mode: hybrid canary_hosts: 0 max_hosts_down: 1");
+  EXPECT_GE(widths.emptying, 4U);
+  EXPECT_EQ(widths.down, 1U);
+  EXPECT_EQ(rig.cell->migrations().size(), 42U);  // only the first host's guests move twice
+}
+
+TEST(WideRolls, APostcopyRollDoesNotWiden) {
+  Rig rig(2, 10, 8192, without_look_ahead());
+  fill(rig, {1024});
+  EXPECT_EQ(roll(rig, "mode: postcopy canary_hosts: 0 max_hosts_down: 1").emptying, 1U);
+}
+
+TEST(WideRolls, NoHostIsClosedOnlyToQueueBehindACeiling) {
+  Rig rig(2, 10, 8192, without_look_ahead());
+  fill(rig, {1024});
+  const std::string request = "mode: hybrid canary_hosts: 0 max_hosts_down: 1 max_in_flight: 1";
+  EXPECT_LE(roll(rig, request).emptying, 2U);
+}
+
+TEST(WideRolls, NoneWidensBeforeAHostHasProvenThePatch) {
+  for (const std::string canaries : {"0", "1"}) {
+    Rig rig(2, 10, 8192, without_look_ahead());
+    fill(rig, {1024, 1024});
+    Widths widths;
+    rig.after_step = [&] { widths.note(rig); };
+    rig.submit(kRoll + ("mode: hybrid soak_s: 600 max_hosts_down: 1 canary_hosts: " + canaries));
+    rig.run(40s);
+    EXPECT_TRUE(std::ranges::any_of(rig.cell->hosts(), &api::Host::patched));
+    EXPECT_EQ(widths.emptying, 1U);
+  }
+}
+
 // Each hole takes one host's small guests. Left alone, the holes join the patched room one by one,
 // and in pieces that no large guest fits.
 TEST(GatheringRoom, SmallGuestsTakeHolesSoThatWavesWiden) {

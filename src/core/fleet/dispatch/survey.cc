@@ -181,7 +181,8 @@ void Survey::add_job(const Job& job) {
        .paused = !job.may_start_moves(),
        .urgent = request.urgent(),
        .awaits_freed_room = awaits_freed_room(model_, job),
-       .is_in_full_swing = is_in_full_swing(job)});
+       .is_in_full_swing = is_in_full_swing(job),
+       .patch_s = job.record->view().longest_patch_s()});
   for (const auto& [hardware, allowance] : job.watch.allowances) {
     layout.jobs.back().hosts_to_begin.push_back(allowance.to_empty);
   }
@@ -240,6 +241,9 @@ void Survey::add_host(const Host& host, const Job* proposed) {
   layout.hosts.back().best_mbit = to_mbit(host.watch.best_rate);
   layout.hosts.back().has_sent = host.plan.has_sent;
   layout.hosts.back().used_pages = used;
+  if (job && !joins && phase == Phase::EMPTYING) {
+    layout.hosts.back().emptying_for_s = to_seconds(model_.awake() - host.visit().since);
+  }
   rules_.add_host(*host.report);
   layout.hosts.back().kind =
       kinds_.add(*host.report, note_namesakes(host), layout.hosts.back().open);

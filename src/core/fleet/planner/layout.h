@@ -91,6 +91,7 @@ struct Layout {
     Label untried_kind = 0;       // its hardware, if its roll has yet to see a canary of that pass
     bool has_failed = false;      // in its job, or was skipped
     uint64_t used_pages = 0;      // with what is on its way here; a rehearsal does not update it
+    double emptying_for_s = 0;    // as far as this leader has seen
   };
 
   // A guest that a job has yet to move.
@@ -170,6 +171,11 @@ struct Layout {
     // sooner. A rehearsal never does, since it asks only whether the guests fit.
     bool is_in_full_swing = false;
     bool is_short_of_room = false;  // see gathering.h
+    double patch_s = 0;             // the longest that one has taken; 0 = unknown
+
+    // An outage freezes no guest in its pre-copy, so such moves cost no stall for being many at
+    // once.
+    bool may_widen() const { return is_in_full_swing && precopies && patch_s > 0; }
   };
 
   std::vector<Rack> racks;

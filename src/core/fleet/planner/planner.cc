@@ -43,6 +43,11 @@ class Planner {
         feeder_(layout.hosts.size(), kNone),
         queues_(layout.hosts.size()),
         backlog_(layout.hosts.size()) {
+    for (const Layout::Host& host : layout.hosts) {
+      if (host.stage == Layout::Host::Stage::kWaiting && host.job != kNone) {
+        awaits_empty_hosts_[host.job] = layout.jobs[host.job].may_widen();
+      }
+    }
     if (std::ranges::any_of(layout.jobs, &Layout::Job::urgent)) {
       rescue_room_.emplace(layout, /*for_rescue=*/true);
     }
@@ -186,10 +191,16 @@ class Planner {
   // rack where a switch's reboot would freeze the fewest guests; the fewest flows, so that no host
   // takes every slot; and the longest backlog, which bounds the job's time. A host that is sending
   // may still prepare its next move, or the longest backlog would get only every other turn.
+  //
+  // A wide roll has more senders than links. While it has hosts to begin, the one that is nearest
+  // to empty goes first, or they would all end together and then queue for their patches.
   auto urgency(Index source, bool parked) const {
     const int64_t flows = parked ? 0 : host_flows_[source].out;
     const Guest& next = layout_.guests[queues_[source].front()];
-    return std::tuple(std::pair(layout_.jobs[next.job].urgent, next.priority),
+    const auto nearness = awaits_empty_hosts_[next.job]
+                              ? std::pair(-flows, -static_cast<int64_t>(backlog_[source]))
+                              : std::pair<int64_t, int64_t>();
+    return std::tuple(std::tuple(layout_.jobs[next.job].urgent, next.priority, nearness),
                       -int64_t{exposed_[rack_of(source)]}, -flows, backlog_[source],
                       kNone - source);
   }
@@ -482,6 +493,7 @@ class Planner {
   const Layout& layout_;
   std::vector<uint32_t> budgets_ = layout_.budgets;
   std::vector<bool> makes_room_ = std::vector<bool>(layout_.jobs.size());
+  std::vector<bool> awaits_empty_hosts_ = std::vector<bool>(layout_.jobs.size());
   Room room_;
   Spread spread_;
   std::optional<Room> rescue_room_;  // if any job is urgent

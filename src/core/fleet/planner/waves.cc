@@ -65,10 +65,12 @@ class WavePlanner {
       load_[guest.host] += guest.pages;
     }
     std::vector<bool> sending(layout_.hosts.size()), receiving(layout_.hosts.size());
+    std::vector<bool> has_a_link(layout_.hosts.size());
     for (const Layout::Flow& flow : layout_.flows) {
       receiving[flow.destination] = true;
       if (flow.stage == Layout::Flow::Stage::kStalled) continue;
       if (flow.stage != Layout::Flow::Stage::kEnding) sending[flow.source] = true;
+      if (flow.stage != Layout::Flow::Stage::kParked) has_a_link[flow.source] = true;
       under_way_ |= flow.job == job_;
     }
 
@@ -91,6 +93,7 @@ class WavePlanner {
       if (host.stage != Stage::kEmptying || !host.steady || host.blocked) continue;
       emptying_.push_back(index);
       ++rack_emptying_[host.rack];
+      long_senders_ += has_a_link[index] && sending[index] && outlasts_a_patch(host);
       if (guests_[index].empty()) under_way_ = true;
       if (!guests_[index].empty() || sending[index]) ++rack_sending_[host.rack];
     }
@@ -146,16 +149,28 @@ class WavePlanner {
   // An outage freezes no guest in its pre-copy, so such moves cost no stall for being many at once.
   bool is_hurrying() const { return layout_.jobs[job_].precopies && is_half_done(); }
 
+  bool outlasts_a_patch(const Layout::Host& host) const {
+    const Layout::Job& job = layout_.jobs[job_];
+    const double left_s = Pace{.mbit = layout_.mbit_of(host)}.seconds(host.used_pages);
+    return job.may_widen() && host.emptying_for_s + left_s > job.patch_s;
+  }
+
   // A roll closes twice as many hosts as may be down. Until it hurries, only half of those send.
+  // That keeps the places to go down filled only if a host is emptied in the time of a patch. So
+  // one that takes longer makes way for another while it is sending. A host that waits for a link,
+  // a budget or a ceiling does not, so the roll stops widening where that would only make a queue.
   uint32_t most_emptying() const {
     const uint32_t width = layout_.jobs[job_].max_hosts_down;
-    return is_hurrying() ? 2 * width - std::min(down_, width) : width;
+    if (width == 0) return 0;
+    return width + std::max(is_hurrying() ? width - std::min(down_, width) : 0, long_senders_);
   }
 
   // The hosts that send at one time are spread over the racks, so one switch freezes few guests.
   uint32_t most_senders_in_a_rack() const {
     const Layout::Job& job = layout_.jobs[job_];
-    return job.fill ? 0 : divide_up(job.max_hosts_down, racks_) * (is_hurrying() ? 2 : 1);
+    if (job.fill) return 0;
+    if (long_senders_ > 0) return 2 * divide_up(most_emptying(), racks_);
+    return divide_up(job.max_hosts_down, racks_) * (is_hurrying() ? 2 : 1);
   }
 
   // How long the host will take to empty, if that is a reason to begin it early; otherwise 0.
@@ -286,7 +301,8 @@ class WavePlanner {
   uint32_t begun_ = 0;
   uint32_t down_ = 0;
   uint32_t done_ = 0;
-  bool under_way_ = false;  // something is happening that will change what fits
+  uint32_t long_senders_ = 0;  // see most_emptying()
+  bool under_way_ = false;     // something is happening that will change what fits
   Wave wave_;
 };
 
