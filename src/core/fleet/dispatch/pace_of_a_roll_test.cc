@@ -102,5 +102,33 @@ TEST(GatheringRoom, NoGuestMovesForRoomThatTheCeilingCouldNotUse) {
   EXPECT_EQ(rig.cell->migrations().size(), 22 * 4U);
 }
 
+TEST(UnknownUplinks, ARackOfSlowHostsSendsMoreThanTwoMovesAtOnce) {
+  Rig rig(2, 6, 8192, without_look_ahead());
+  rig.hosts.pages_per_step = kPagesPerStep;
+  rig.create("quick", "r1h0", 1024);
+  rig.submit("kind: migrate vm: 'quick' destination: 'r1h1'", "quick");
+  rig.finish("quick");
+  for (auto& [name, host] : rig.hosts.hosts) {
+    if (host.self.rack() != "r0") continue;
+    host.slowdown = 3;
+    rig.create(name, name, 1024);
+  }
+  // The quick rack's own uplink is not in question.
+  for (auto& [name, host] : rig.hosts.hosts) {
+    if (host.self.rack() == "r1")
+      host.self.set_rack_uplink_mbit(100'000), host.self.set_link_mbit(2700);
+  }
+  rig.submit("hosts: 'r0'");
+  size_t most = 0;
+  rig.after_step = [&] {
+    const auto is_halfway = [](const api::Migration& move) {
+      return move.bytes_done() > 0 && move.bytes_done() < 0.8 * move.bytes_total();
+    };
+    most = std::max<size_t>(most, std::ranges::count_if(rig.cell->migrations(), is_halfway));
+  };
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_GT(most, 2U);
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing::pace_of_a_roll

@@ -91,11 +91,13 @@ FlowStage stage_of(const Model& model, const Migration& migration) {
 }
 
 // How many moves an uplink of unknown speed may carry: one more than it has been seen to serve at
-// full speed. That one either raises the peak, or shows that the uplink is full.
+// full speed. That one either raises the peak, or shows that the uplink is full. Full speed is
+// that of the rack's own best move, or a rack of slow hosts would never get past two.
 uint32_t uplink_flows(const Peaks& peaks, const std::string& rack) {
   const double* peak = find(peaks.uplinks, rack);
-  if (peak == nullptr || peaks.flow == 0) return 2;
-  return std::max<uint32_t>(std::lround(*peak / peaks.flow), 1) + 1;
+  const double* flow = find(peaks.flows, rack);
+  if (peak == nullptr || flow == nullptr || *flow == 0) return 2;
+  return std::max<uint32_t>(std::lround(*peak / *flow), 1) + 1;
 }
 
 bool is_in_full_swing(const Job& job) {
