@@ -86,6 +86,27 @@ TEST(WideRolls, NoneWidensBeforeAHostHasProvenThePatch) {
   }
 }
 
+TEST(WideRolls, OneKindOfHardwareProvesNothingForAnother) {
+  Rig rig(2, 20, 8192, without_look_ahead());
+  fill(rig, {1024, 1024});
+  Widths widths;
+  rig.after_step = [&] { widths.note(rig); };
+  rig.submit(kRoll + std::string("mode: hybrid max_hosts_down: 1 canary_hosts: 0 soak_s: 0"));
+  ASSERT_TRUE(rig.run_until([&] { return widths.emptying >= 3; }));
+
+  rig.command("change_job { job: 'job' change { soak_s: 600 } }");
+  for (auto& [name, host] : rig.hosts.hosts) {
+    if (!host.draining && host.self.patch_level() != "new") host.self.add_labels("hardware=other");
+  }
+  const auto have_patch = [&](int count) {
+    return std::ranges::count(rig.cell->hosts(), true, &api::Host::patched) >= count;
+  };
+  ASSERT_TRUE(rig.run_until([&] { return have_patch(12); }));
+  widths = {};
+  ASSERT_TRUE(rig.run_until([&] { return have_patch(18); }));
+  EXPECT_EQ(widths.emptying, 1U);
+}
+
 // Each hole takes one host's small guests. Left alone, the holes join the patched room one by one,
 // and in pieces that no large guest fits.
 TEST(GatheringRoom, SmallGuestsTakeHolesSoThatWavesWiden) {

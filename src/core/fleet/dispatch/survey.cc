@@ -1,6 +1,7 @@
 #include "core/fleet/dispatch/survey.h"
 
 #include <cmath>
+#include <set>
 
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
@@ -100,10 +101,17 @@ uint32_t uplink_flows(const Peaks& peaks, const std::string& rack) {
   return std::max<uint32_t>(std::lround(*peak / *flow), 1) + 1;
 }
 
+// A host proves a patch only for its own kind of hardware, even in a roll that has no canaries.
 bool is_in_full_swing(const Job& job) {
-  const auto is_proven = [](const Host* host) { return host->attempt().is_proven(); };
-  return job.is(api::JobRequest::rolling) && job.status->hosts.size() >= kHostsOfALargeRoll &&
-         std::ranges::any_of(job.status->hosts, is_proven);
+  if (!job.is(api::JobRequest::rolling) || job.status->hosts.size() < kHostsOfALargeRoll) {
+    return false;
+  }
+  std::set<std::string> proven, begun;
+  for (const Host* host : job.status->hosts) {
+    if (host->attempt().stage == Attempt::kProven) proven.insert(hardware_of(*host));
+    if (host->phase() == Phase::EMPTYING || is_unproven(*host)) begun.insert(hardware_of(*host));
+  }
+  return !proven.empty() && std::ranges::includes(proven, begun);
 }
 
 }  // namespace
