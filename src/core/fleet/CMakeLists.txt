@@ -45,7 +45,7 @@ ferry_test(fleet_test
   jobs/prospects_test.cc model/experience_test.cc planner/pace_test.cc
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
   jobs/confirmed_test.cc jobs/put_off_test.cc jobs/weekend_test.cc
-  dispatch/pace_of_a_roll_test.cc
+  dispatch/pace_of_a_roll_test.cc dispatch/wide_roll_troubles_test.cc
   jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc
   observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
