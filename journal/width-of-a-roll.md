@@ -64,3 +64,14 @@ A rack of hosts at a quarter of the speed was emptied in 64 s instead of 93, und
 | [the hosts of a slow rack first](experiments/slow-racks-first.patch) | It gained 0 to 6%. A roll stays in the racks that have patched room, so it often learns late that another is slow. Two hosts of each rack should go early. |
 | more destinations for a source whose link is half idle | The next guest would get only the rest of the link, and the leader does not know which guests are heavy writers. |
 | a prepared move outlasts an election | Its leader may have called it aborted without either host's word, in a write that the store lost. Waiting for that word would hold room and places for as long as a cut lasts. Such a move has copied nothing, and they were 0.5% of the moves of 6,000 hosts. |
+
+## Trying to break it
+- **One kind's proof counted for another.** With no canaries, a roll widened onto hardware that no guest had tried, and an empty soak counted as proof too.
+  Now each kind that the roll has begun must be proven with guests. The forecasts above were made before that.
+- **Under fake time,** 24 hosts that are 88% full kept their ceilings and their groups apart through elections, a pause, a cancel, a cut rack, a skipped host, a hold and a halt.
+- **Gathering takes room from a rescue.** In six halted rolls a rescue still emptied its host. Fuller cells were not tried.
+- **One source at a twentieth of its speed** halted one of two such rolls, which blamed a sound patched host. It did so with widening and gathering turned off too, and is still open.
+  The roll that completed took 459 s instead of 724.
+- **The simulator's fleets are too small** for these rules. A build with 7 to 10 hosts, in which any roll counts as large, passed 600 seeds with `--policies`.
+- **A wrong scene.** The first case on real processes had moves of 2 s. On a busy machine a patch took longer than that, so the roll rightly stayed narrow, and the case failed in four of its first five runs there.
+  Now its moves crawl until the roll is seen to be wide.
