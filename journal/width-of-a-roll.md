@@ -70,8 +70,9 @@ A rack of hosts at a quarter of the speed was emptied in 64 s instead of 93, und
   Now each kind that the roll has begun must be proven with guests. The forecasts above were made before that.
 - **Under fake time,** 24 hosts that are 88% full kept their ceilings and their groups apart through elections, a pause, a cancel, a cut rack, a skipped host, a hold and a halt.
 - **Gathering takes room from a rescue.** In six halted rolls a rescue still emptied its host. Fuller cells were not tried.
-- **One source at a twentieth of its speed** halted one of two such rolls, which blamed a sound patched host. It did so with widening and gathering turned off too, and is still open.
-  The roll that completed took 459 s instead of 724.
+- **On real processes,** a wide roll also halted at a guest's death, and was finished by a controller of 0.4.0 that took over.
+- **One source at a twentieth of its speed** halted one of three such rolls, which blamed a sound patched host. It did so with widening and gathering turned off too, and is still open.
+  One that completed took 459 s instead of 724.
 - **The simulator's fleets are too small** for these rules. A build with 7 to 10 hosts, in which any roll counts as large, passed 600 seeds with `--policies`.
 - **A wrong scene.** The first case on real processes had moves of 2 s. On a busy machine a patch took longer than that, so the roll rightly stayed narrow, and the case failed in four of its first five runs there.
   Now its moves crawl until the roll is seen to be wide.

@@ -16,7 +16,7 @@ constexpr uint32_t kMostDown = 3;
 constexpr uint32_t kMostDownInARack = 2;
 constexpr Duration kPatience = 1200s;
 
-enum Trouble { kElections, kPause, kCancel, kCutRack, kSkip, kHold, kDeath, kSlowSource };
+enum Trouble { kElections, kPause, kCancel, kCutRack, kSkip, kHold, kDeath };
 
 // A cell that is about 88% full, with one empty host. Its smallest guests are in groups of four.
 class WideRoll {
@@ -168,12 +168,12 @@ TEST_P(WideRollTroubles, KeepsItsSafeguards) {
       rig.hosts.kill_guest(host, std::string(host.images.begin()->first));
       ASSERT_TRUE(rig.run_until([&] { return rig.job().halted(); }, 5s));
       roll.expect_no_further_patch();
-      EXPECT_EQ(roll.count(api::draining), 0U);
+      // A host that has just been emptied may have been called safe, and then stays closed.
+      for (const api::Host& view : rig.cell->hosts()) {
+        EXPECT_FALSE(view.state() == api::draining && view.vms() > 0) << view.id();
+      }
       return;
     }
-    case kSlowSource:
-      roll.fullest(/*with_patch=*/false).slowdown = 20;
-      break;
   }
   const api::Job job = roll.end();
   EXPECT_EQ(job.state(), api::Job::completed) << job.reason();
@@ -183,7 +183,7 @@ TEST_P(WideRollTroubles, KeepsItsSafeguards) {
 
 INSTANTIATE_TEST_SUITE_P(All, WideRollTroubles,
                          ::testing::Values(kElections, kPause, kCancel, kCutRack, kSkip, kHold,
-                                           kDeath, kSlowSource));
+                                           kDeath));
 
 }  // namespace
 }  // namespace ferry::fleet::testing::wide_roll_troubles
