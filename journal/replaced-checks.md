@@ -606,3 +606,11 @@ The fix that let a host restore a saved VM by itself broke P97, and [was taken b
 ## Blocked vCPUs in the dashboard's night
 `web/test/night.test.ts` demanded two blocked vCPUs behind its cut, which [is true only if the cut comes before half of the memory has arrived](bugs/suite-night-counts-a-vcpu-that-runs.md).
 It now demands exactly one for each half that lacks a page, and at least one. So it demands two in every run that it could pass before. Its timing and workload are the same. This has had no independent check yet.
+The one stretch that spans the handover is still not judged.
+
+**Independent check: it is stricter, and failed no sound run.** A stretch that was judged before is judged by the same count and limits, and one that was exempt is now judged or still exempt.
+- A whole handover, or a guest with few pages left, logs no count after the stretch, so it is not judged. Nor is a stretch across an agent's restart, in which the count falls.
+- Later passes of a pre-copy log no `progress`, so they are not judged, however many there are. That is a gap, and was one before.
+- In `foul-weather`, the stretches after a handover had 10 times the least rate or more.
+- By the code, two sound runs could fail, and neither was seen. A split guest may receive only zeros for 10 s, which `flowing` logs and does not count.
+  And a destination that restarts after the handover logs `progress` again, which makes an earlier stretch of later passes count. That was so before the change.

@@ -31,6 +31,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
 ## Partly fixed (12)
+## Partly fixed (11)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
@@ -42,11 +43,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-faulty-switch-halts-a-roll-later](rolls-faulty-switch-halts-a-roll-later.md) | a roll halted for a switch that it had seen fail without the patch |
 | [rolls-slow-uplink-fails-a-sound-host](rolls-slow-uplink-fails-a-sound-host.md) | a slow uplink failed a sound canary |
 | [status-second-copy-raises-no-alarm](status-second-copy-raises-no-alarm.md) | a VM ran on two hosts with one UUID, and nothing needed attention |
+| [transport-crawl-on-a-long-round-trip](transport-crawl-on-a-long-round-trip.md) | after an outage, a move stayed slow on a far path or behind a deep queue |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (762)
+## Fixed (751)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -791,7 +794,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
 | [black-hole-for-bulk-lanes-is-never-left](transport-black-hole-for-bulk-lanes-is-never-left.md) | a split guest stayed on a path that dropped its bulk lanes' large packets |
 | [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
-| [transport-crawl-on-a-long-round-trip](transport-crawl-on-a-long-round-trip.md) | after an outage, a move stayed slow on a far path or behind a deep queue |
 | [transport-late-host-keeps-a-hung-stream](transport-late-host-keeps-a-hung-stream.md) | a pre-copy that waited for its turn could stay on a hung stream for ever |
 | [transport-rare-loss-makes-a-link-lossy](transport-rare-loss-makes-a-link-lossy.md) | one needless retransmission had a sound link treated as lossy |
 | [restart-forgets-a-moves-route](transport-restart-forgets-a-moves-route.md) | a restarted destination dialled only what its first order had named |

@@ -1,6 +1,6 @@
 # transport-crawl-on-a-long-round-trip: after an outage, a move stayed slow on a far path or behind a deep queue
 
-**Fixed.**
+**Partly fixed.** [A crowd](#crowds) on a far path can still crawl.
 
 **Found by.** Flaps on a path of 150 ms, and [a failed run of the suite](transport-crawl.md#beside-other-traffic-in-a-deep-queue).
 
@@ -34,3 +34,33 @@ Another draft kept the old ration for a host with over four moves, to spare the 
 **Cost.** On a long round trip, TCP fills the queue, so a fault at 150 ms waits up to 75 ms longer. A move that is left to TCP keeps a deep queue filled if the other traffic goes.
 With `storm-thinnest` at 150 ms, the slowest resumes took 6.6 s in hybrid mode and 7.2 in post-copy, against 4.6 and 4.4 before. But no move crawled, as some had, and the jobs took 51 and 35 s, against 83 and 51.
 Without BBR in the kernel, the third cause remains.
+
+## Crowds
+An independent review found that the fix, as first made, harmed crowds. All of these runs were in post-copy, at a load of 200 or more on 32 cores, which varied too much to compare the counts of crawls closely.
+
+- **A starved machine was taken for a deep queue.** In the scene of `moves_crawl_after_a_thin_spell`, the lab's delay line fell behind, and all 80 moves were left to TCP.
+  They overflowed it in two runs of three, against none of three before the fix. One of those had 67 false pauses, and a fourth run paused 31 moves with no fault.
+  At that load the scene crawled both before the fix and after it.
+- **Resumes came near their limit.** The table has `storm-thinnest` at 150 ms.
+
+| | slowest resume, s | with a queue of 150 ms | moves that crawled, in the same order |
+| --- | --- | --- | --- |
+| before the fix | 4.4 | 4.4 | 19, 2 |
+| the fix | 6.7 | 8.8 and 9.6 | 1, 0, 12 |
+| and a period under one round trip is not shortened (dropped) | 7.8 | 8.7 | 6, 49 |
+| the fix, with the old ration for a crowd | 5.8 | 8.9 and 7.4 | 15, 40, 18 |
+| **the old pacer and ration for a crowd,** at a load of 350 to 550 | | 5.2, 5.6 and 6.2 | 80, 80, about 78 |
+| the old pacer alone for a crowd, at 550 | | 5.8 and 6.0 | about 80, 80 |
+
+So a host with more than four moves is never left to TCP, and a ration that more than four share is as it was. Such hosts keep the crawl, which costs them time but leaves the resumes their margin.
+`ACrowdIsNeverLeftToTcp` and `ACrowdsLossesLowerItOnAFarPathToo` have the rule. With it, the thin spell's scene had no false pause at a load of 480, but 49 moves crawled.
+A cure needs a bound on what a whole host has in flight.
+
+`storm-thin-wide` has two moves on each host, so it keeps the fix. At 150 ms its slowest resume took 5.1 s against 5.3, and 4 moves crawled against 26. In a queue of 300 ms it took 3.6 s against 3.5.
+
+| a split guest alone, one run each: its lost time, s | before | with the fix |
+| --- | --- | --- |
+| a link with a queue of 400 ms slows from 200 to 20 Mbit/s | 23.1 | 23.6 |
+| beside one flow in a queue of 200 ms | 32.8, at 0.57 of its share | 19.4, at 1.95 |
+| four flows leave a queue of 400 ms after 10 s | 24.0 | 27.9 |
+| two flows come and go in that queue | 28.5, at 1.8 of its share | 27.1, at 4.2 |

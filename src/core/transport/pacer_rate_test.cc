@@ -278,6 +278,18 @@ TEST(PacerRate, AFlowThatResumesBehindADeepQueueStartsAfreshSoonAfterItsRation) 
   EXPECT_LT(host.rate(), 50e6) << "the queue has gone, so the flow is paced again";
 }
 
+TEST(PacerRate, ACrowdIsNeverLeftToTcp) {
+  const auto is_left_to_tcp = [](size_t others, Duration least) {
+    Host host(others);
+    run_on_a_long_path(host, 3s, 150ms, least);
+    return host.pacer.lane_pace(1, host.now).fresh_starts > 0;
+  };
+  EXPECT_TRUE(is_left_to_tcp(3, kLeastRoundTrip));
+  EXPECT_FALSE(is_left_to_tcp(4, kLeastRoundTrip));
+  EXPECT_TRUE(is_left_to_tcp(3, 150ms));
+  EXPECT_FALSE(is_left_to_tcp(4, 150ms));
+}
+
 TEST(PacerRate, AThinLinksQueueDoesNotLeaveAFlowToTcp) {
   Host host;
   for (int answer = 0; answer < 100; ++answer) {

@@ -59,7 +59,8 @@ bool Ration::is_calm(Time now) const {
 
 void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) {
   if (!period_) period_ = Period{now};
-  const bool is_far = sample.least_round_trip > kLongestRoundTrip;
+  // A crowd's losses are most likely its own, and hold up the others' resumes.
+  const bool is_far = sample.least_round_trip > kLongestRoundTrip && migrations <= kLeastCrowd;
   const bool is_excused = follows_an_outage(now) && is_far && sample.lost_bytes > 0;
   if (is_excused && rate(now)) rationed_->until = now + kLifetime;
   const auto lost = static_cast<double>(is_excused ? 0 : sample.lost_bytes);

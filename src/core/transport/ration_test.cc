@@ -116,6 +116,19 @@ TEST(Ration, OnAFarPathOnlyLossesThatFollowNoOutageLowerIt) {
   }
 }
 
+TEST(Ration, ACrowdsLossesLowerItOnAFarPathToo) {
+  for (const uint32_t migrations : {4, 5}) {
+    Time now{1000s};
+    Ration ration;
+    ration.expect_crowd(now);
+    for (int loss = 0; loss < 10; ++loss) {
+      now += 3s;
+      ration.on_sample({kPageBytes, 4 * kPageBytes, 160ms, 150ms}, migrations, now);
+    }
+    EXPECT_EQ(ration.is_needed(now), migrations > 4);
+  }
+}
+
 TEST(Ration, AHealthyLinkIsRationedOnlyForAMoment) {
   constexpr Time kStart{1000s};
   Ration ration;
