@@ -1,14 +1,19 @@
 """A VM is under sanlock, which its host allows and the only other host does not. A dry run fits, and the job can't move it.
 
 Breaks P150 and Q77. With `control` both hosts allow it. A socket of this script's stands for that daemon, as in missing_guard_fails_open.
+With `slow` the source's libvirtd is slow to answer, and the dry run comes as soon as the VM is created.
 Cause: `vm-risks` is in no host's offers, and sanlock in no VM's needs. Only the destination's ferry-qemu refuses.
 """
 
 import socket
+import sys
+import time
 
 from fleet import Fleet, until
-from libvirt_rig import STORAGE, domain_xml, run
+from libvirt_rig import STORAGE, domain_xml, relay, run
 from small_vms import CONTROL, one_line
+
+COUNT_SNAPSHOTS = 187  # as libvirt's protocol numbers that call, which is late in each look
 
 
 def check():
@@ -28,9 +33,12 @@ def check():
             until(
                 lambda: "with" in fleet.get(f"hosts/{host.name}").get("hypervisor", ""), "QEMU", 60
             )
+        if "slow" in sys.argv:
+            relay(a, lambda earlier, call: time.sleep(2 * (call == COUNT_SNAPSHOTS)))
         done = fleet.ferry(f"vm create web --host {a.name} --domain {file}")
         assert done.returncode == 0, done.text
-        until(lambda: "web" in a.libvirt.domains("--persistent"), "its definition", 30)
+        if "slow" not in sys.argv:
+            until(lambda: "web" in a.libvirt.domains("--persistent"), "its definition", 30)
         if fleet.ferry(f"evacuate {a.name} --dry-run").returncode != 0:
             assert not CONTROL
             return None
