@@ -39,7 +39,7 @@ void fuzz(Input& input) {
         outbound.phase = static_cast<SourcePhase>(input.below(6));
         break;
       case 1:
-        supervisor.ask({static_cast<GuestRequest>(input.below(6))}, check_answer);
+        supervisor.ask({static_cast<GuestRequest>(input.below(7))}, check_answer);
         break;
       case 2:
         supervisor.on_disconnected(input.some());

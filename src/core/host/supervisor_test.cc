@@ -47,6 +47,28 @@ class SupervisorTest : public testing::Test {
   std::vector<GuestAnswer> answers;
 };
 
+TEST_F(SupervisorTest, AQueryIsAnsweredOnlyByALaterStatusOfAHypervisorThatIsNotHung) {
+  inbound.phase = DestinationPhase::kPrepared;
+  attach(Status::EMPTY);
+  wait(Supervisor::kQueryTicks);
+  EXPECT_EQ(next(), Command::kQuery);
+  ask(GuestRequest::kQuery);
+  says(Status::EMPTY);
+  EXPECT_EQ(next(), Command::kQuery);
+  Status hung = status(Status::EMPTY);
+  hung.set_hung(true);
+  ASSERT_TRUE(supervisor->on_status(hung));
+  EXPECT_EQ(next(), Command::COMMAND_NOT_SET);
+  EXPECT_TRUE(answers.empty());
+  wait(Supervisor::kOverdueTicks);
+  EXPECT_EQ(next(), Command::kQuery);
+  says(Status::EMPTY);
+  next();
+  ASSERT_EQ(answers.size(), 2);
+  EXPECT_EQ(answers[0].kind, GuestAnswer::Kind::kOverdue);
+  EXPECT_EQ(answers[1].kind, GuestAnswer::Kind::kDone);
+}
+
 TEST_F(SupervisorTest, RunsAGuestThatItFindsStoppedAndSaysSoUntilItRuns) {
   attach(Status::STOPPED);
   for (int tries = 0; tries < 3; ++tries) {

@@ -18,6 +18,7 @@ Result<> Destination::on_residue(const wire::LaneMessage::Residue& part) {
   if (!part.last()) return {};
   const PageRanges stale = std::exchange(agreed->residue, {});
   agreed->said_ready = agreed->waits = false;
+  agreed->fetches_residue = true;
   gate_.discard_copies(stale);
   puller_.begin_residue(stale);
   return {};

@@ -120,10 +120,13 @@ void Pair::poll() {
   for (bool again = true; again;) {
     drain(source, SOURCE);
     drain(destination, DESTINATION);
-    again = !dials_.empty() ||
+    again = !dials_.empty() || is_queried_ ||
             (guests_answer && !(asked_of_source_.empty() && asked_of_destination_.empty()));
     for (const LaneId lane : std::exchange(dials_, {})) {
       if (destination && dials_connect) destination->on_lane_up(lane, now);
+    }
+    if (std::exchange(is_queried_, false) && destination) {
+      destination->on_guest_answer({GuestRequest::kQuery, waiting_guest_says});
     }
     if (!guests_answer) continue;
     for (const GuestRequest request : std::exchange(asked_of_source_, {})) {
@@ -142,6 +145,7 @@ void Pair::carry_out(wire::Role role, Effect& effect) {
   };
   const auto ask = [&](AskGuest& asked) {
     if (asked.request == GuestRequest::kResume) return run(runs_on_source, true);
+    if (asked.request == GuestRequest::kQuery) return void(is_queried_ = true);
     if (asked.request == GuestRequest::kStop) run(runs_on_source, false);
     if (asked.request == GuestRequest::kLoad) loaded_state = std::move(asked.state);
     if (asked.request == GuestRequest::kStart) run(runs_on_destination, true);

@@ -93,6 +93,7 @@ class Pair {
   bool dials_connect = true;
   bool guests_answer = true;
   GuestAnswer::Kind guests_say = GuestAnswer::Kind::kDone;
+  GuestAnswer::Kind waiting_guest_says = GuestAnswer::Kind::kDone;  // to a query
   bool installs_fail = false;
   std::string state = "state";  // what the guest says when it stops
   std::string loaded_state;
@@ -131,6 +132,7 @@ class Pair {
   std::set<LaneId> greeted_;
   std::set<LaneId> closed_;  // by the death of an agent, or a refusal
   std::vector<LaneId> dials_;
+  bool is_queried_ = false;
   std::vector<GuestRequest> asked_of_source_;
   std::vector<GuestRequest> asked_of_destination_;
   std::string transcript_;
