@@ -31,6 +31,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
 ## Partly fixed (13)
+## Partly fixed (11)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
@@ -39,6 +40,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-saved-vm-cannot-be-restored](libvirt-saved-vm-cannot-be-restored.md) | a VM could not be restored after `virsh managedsave`, and Nova then deleted its memory |
 | [libvirt-storage-blip-kills-a-vm-that-goes-back](libvirt-storage-blip-kills-a-vm-that-goes-back.md) | a second of failed reads in a handover ended the source's QEMU, or a disk |
+| [passes-unreadable-page](passes-unreadable-page.md) | one unreadable page stopped a move for ever, and the network was blamed |
 | [rolls-faulty-switch-halts-a-roll-later](rolls-faulty-switch-halts-a-roll-later.md) | a roll halted for a switch that it had seen fail without the patch |
 | [rolls-slow-uplink-fails-a-sound-host](rolls-slow-uplink-fails-a-sound-host.md) | a slow uplink failed a sound canary |
 | [status-second-copy-raises-no-alarm](status-second-copy-raises-no-alarm.md) | a VM ran on two hosts with one UUID, and nothing needed attention |

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "core/migration/page_range.h"
 #include "core/migration/state_store.h"
 
@@ -11,6 +13,11 @@ class SourceMemory : public StateStore {
   // The end of a run of zero pages that starts here, or the page itself if it is not zero. The run
   // need not be the longest.
   virtual uint64_t zeros_end(PageIndex page) const = 0;
+
+  // The pages that have failed to be read, in order. Every later read of them fails too.
+  virtual PageRanges unreadable_pages() const { return {}; }
+  // A sentence about the guest that names them, if there are any.
+  virtual std::string why_unreadable() const { return {}; }
 
   // 64 pages' bits: written since they were last cleared.
   virtual uint64_t dirty_word(uint64_t index) const = 0;

@@ -1,11 +1,15 @@
 #include "io/memory/bus_guard.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <utility>
 
 #include "base/mutex.h"
+#include "base/units.h"
 
 namespace ferry::memory {
 
@@ -13,6 +17,29 @@ namespace ferry::memory {
 struct BusGuard::Slot {
   static inline std::atomic<Slot*> first;
   static inline Mutex claiming;  // held while a constructor picks a slot
+
+  // Safe: this is within a guarded mapping, which the faulting thread is using, so its owner can't
+  // have unmapped it.
+  static bool replace(std::byte* begin, size_t bytes) {
+    const int flags = MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+    return ::mmap(begin, bytes, PROT_READ | PROT_WRITE, flags, -1, 0) != MAP_FAILED;
+  }
+
+  // False for a hole, for a page beyond the file's end, and once the list is full.
+  bool note_if_bad(uint64_t page) {
+    const auto offset = static_cast<off_t>(page * kPageBytes);
+    if (::lseek(file, offset, SEEK_DATA) != offset) return false;
+    for (std::atomic<uint64_t>& entry : bad) {
+      uint64_t found = 0;
+      if (entry.compare_exchange_strong(found, page + 1) || found == page + 1) return true;
+    }
+    return false;
+  }
+
+  void clear() {
+    for (std::atomic<uint64_t>& entry : bad) entry = 0;
+    tripped = has_replaced_all = false;
+  }
 
   static void on_bus_error(int /*signal*/, siginfo_t* info, void* /*context*/) {
     const auto* address = static_cast<std::byte*>(info->si_addr);
@@ -22,10 +49,10 @@ struct BusGuard::Slot {
       if (begin == nullptr || address < begin || address >= begin + bytes) continue;
       if (slot->begin != begin) continue;  // it was reused while we looked
       slot->tripped = true;
-      const int flags = MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
-      // Safe: this replaces exactly the guarded mapping, which the faulting thread is using, so its
-      // owner can't have unmapped it.
-      if (::mmap(begin, bytes, PROT_READ | PROT_WRITE, flags, -1, 0) != MAP_FAILED) return;
+      const uint64_t page = (address - begin) / kPageBytes;
+      if (slot->note_if_bad(page) && replace(begin + page * kPageBytes, kPageBytes)) return;
+      slot->has_replaced_all = true;
+      if (replace(begin, bytes)) return;
     }
     // The address is in no guarded mapping, or could not be replaced, so die as usual.
     ::signal(SIGBUS, SIG_DFL);
@@ -34,11 +61,14 @@ struct BusGuard::Slot {
 
   std::atomic<std::byte*> begin;  // null while the slot is free
   std::atomic<size_t> bytes;
+  std::atomic<int> file;
   std::atomic<bool> tripped;
+  std::atomic<bool> has_replaced_all;
+  std::array<std::atomic<uint64_t>, 64> bad;  // each page plus one, and then zeros
   Slot* next = nullptr;
 };
 
-BusGuard::BusGuard(std::span<std::byte> mapping) {
+BusGuard::BusGuard(std::span<std::byte> mapping, int file) {
   const MutexLock lock(Slot::claiming);
   if (Slot::first == nullptr) {
     struct sigaction action{};
@@ -49,7 +79,8 @@ BusGuard::BusGuard(std::span<std::byte> mapping) {
   slot_ = Slot::first;
   while (slot_ != nullptr && slot_->begin != nullptr) slot_ = slot_->next;
   if (slot_ == nullptr) Slot::first = slot_ = new Slot{.next = Slot::first};
-  slot_->tripped = false;
+  slot_->clear();
+  slot_->file = file;
   slot_->bytes = mapping.size();
   slot_->begin = mapping.data();
 }
@@ -68,6 +99,18 @@ BusGuard::~BusGuard() {
 
 const std::atomic<bool>& BusGuard::tripped() const { return slot_->tripped; }
 
-void BusGuard::reset() const { slot_->tripped = false; }
+bool BusGuard::has_replaced_all() const { return slot_->has_replaced_all; }
+
+std::vector<uint64_t> BusGuard::bad_pages() const {
+  std::vector<uint64_t> pages;
+  for (const uint64_t entry : slot_->bad) {
+    if (entry == 0) break;
+    pages.push_back(entry - 1);
+  }
+  std::ranges::sort(pages);
+  return pages;
+}
+
+void BusGuard::reset() const { slot_->clear(); }
 
 }  // namespace ferry::memory

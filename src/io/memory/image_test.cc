@@ -133,6 +133,36 @@ TEST(Image, DamageIsRepairedOnlyOnceTheFileIsWholeAgain) {
   EXPECT_EQ(char(image.bytes({0, kPages}).back()), 'x');
 }
 
+// Makes a page raise SIGBUS although its file has data there, as failed RAM does.
+void poison(const Image& image, uint64_t page) {
+  const Fd empty(::memfd_create("empty", MFD_CLOEXEC));
+  void* address = const_cast<std::byte*>(image.bytes({page, page + 1}).data());
+  ASSERT_EQ(::mmap(address, kPageBytes, PROT_READ, MAP_SHARED | MAP_FIXED, empty.get(), 0),
+            address);
+}
+
+TEST(Image, AnUnreadablePageIsNamedAndSpoilsNoOther) {
+  const Image image = unsealed_image();
+  ASSERT_TRUE(image.write({.copies = {{{6, 9}, 0}}}, payload_of({1, 2, 3})));
+  poison(image, 7);
+  EXPECT_EQ(image.zeros_end(PageIndex(7)), 7);
+  image.repair();
+  EXPECT_EQ(image.unreadable_pages(), (migration::PageRanges{{7, 8}}));
+  EXPECT_NE(image.why_unreadable().find("page 7 "), std::string::npos);
+  EXPECT_FALSE(image.has_read_truly({{6, 9}}));
+  EXPECT_TRUE(image.has_read_truly({{6, 7}, {8, 9}}));
+  EXPECT_EQ(image.bytes({8, 9}).front(), std::byte{3});
+}
+
+TEST(Image, WithTooManyUnreadablePagesNoneIsTrusted) {
+  const Image image = unsealed_image();
+  ASSERT_TRUE(image.reserve(kPages, {}, [] { return true; }));
+  for (uint64_t page = 0; page < 70; ++page) poison(image, page);
+  for (uint64_t page = 0; page < 70; ++page) EXPECT_EQ(image.zeros_end(PageIndex(page)), page);
+  EXPECT_EQ(image.unreadable_pages(), (migration::PageRanges{{0, kPages}}));
+  EXPECT_FALSE(image.has_read_truly({{90, 91}}));
+}
+
 TEST(Image, OneThatIsTruncatedIsNeitherZerosNorWritten) {
   const Image image = unsealed_image();
   ASSERT_EQ(::ftruncate(image.fd(), 0), 0);

@@ -16,6 +16,8 @@ class ModelMemory final : public SourceMemory {
   explicit ModelMemory(uint64_t size);
 
   uint64_t zeros_end(PageIndex page) const override;
+  PageRanges unreadable_pages() const override { return unreadable; }
+  std::string why_unreadable() const override { return unreadable.empty() ? "" : "a bad page"; }
   uint64_t dirty_word(uint64_t index) const override { return dirty.word(index); }
   void clear_dirty(PageRange range) override { dirty.erase(range); }
   bool save_state(std::string_view saved) override {
@@ -34,6 +36,7 @@ class ModelMemory final : public SourceMemory {
 
   std::vector<uint8_t> pages;
   PageSet dirty;
+  PageRanges unreadable;
   std::string state;
   bool ran = false;
   bool ended = false;
@@ -79,6 +82,11 @@ class Pair {
   void set_data_pages(uint64_t pages) { memory_.untouched = truth_.size() - pages; }
   // Somebody else resumes the source's guest.
   void resume_on_source() { runs_on_source = memory_.ran = true; }
+  // Its source reads garbage there from now on.
+  void spoil(uint64_t page) {
+    memory_.pages[page] = 0xdd;
+    memory_.unreadable.push_back({page, page + 1});
+  }
   void set_run_mark() { memory_.ran = true; }
   void set_end_mark() { memory_.ended = true; }
   bool destination_has_it_all() const { return image_ == truth_; }
