@@ -321,7 +321,7 @@ BUGS = [
     Bug(
         "never-asks-again",
         "an agent takes its guest's last answer to be true for ever",
-        [host("supervisor.cc", "else if (silent_ticks_ >= query_ticks)", "else if (false)")],
+        [host("supervisor.cc", "|| silent_ticks_ >= query_ticks)", "|| false)")],
     ),
     Bug(
         "pass-for-the-source",

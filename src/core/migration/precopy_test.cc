@@ -58,6 +58,16 @@ TEST_F(Passes, OneThatWasHinderedIsMadeAgainButNotForEver) {
   EXPECT_THAT(rest(), HasSubstr("destination: completed"));
 }
 
+TEST_F(Passes, EndWithNoStopIfTheWaitingGuestHasHung) {
+  end_pass_with(80);
+  pair.wait(200ms);
+  pair.waiting_guest_says = GuestAnswer::Kind::kOverdue;
+  EXPECT_THAT(rest(), Not(HasSubstr("guest stops")));
+  ASSERT_TRUE(pair.source_outcome);
+  EXPECT_EQ(pair.source_outcome->result(), wire::Outcome::ABORTED);
+  EXPECT_THAT(pair.source_outcome->reason(), HasSubstr("has hung"));
+}
+
 TEST_F(Passes, GoOnThroughAPauseWhileTheHandoverIsHeld) {
   ASSERT_TRUE(pair.run_until(is(Message::kFetch)));
   pair.source->hold_handover(true);
