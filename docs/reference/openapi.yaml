@@ -557,6 +557,7 @@ components:
         name_conflict: {type: boolean, description: Another guest of its cell has the same name}
         only_in_store: {type: boolean, description: "Only in the answer to a change of labels, if its host is away or has not put them on its disk within a second. They hold, and other hosts soon keep them for one that is away"}
         moved_by: {type: array, items: {type: string}, description: "While it is lost or presumed lost: the latest jobs that had moved it"}
+        no_hybrid: {type: string, description: "Why it can't move in hybrid mode, or empty if it can on any host. Absent if its host decides that"}
         foreign_qemu: {type: boolean, description: "It was enrolled as it ran, and is still in the QEMU that it had then"}
         enrolled: {type: boolean, description: "It is `stopped` only because its domain has yet to come under Ferry. That domain may well be running, and this needs no attention"}
         unmovable: {type: string, description: "Why it can't be moved, as its host last said"}
@@ -723,6 +724,7 @@ components:
               source: {type: string}
               destination: {type: string}
               mbit: {type: integer, description: "The most that its hosts' links and the job's cap allow"}
+              why_not_hybrid: {type: string, description: "Why it can move only by post-copy. The forecast for hybrid mode counts it so"}
               memory_mib: {type: integer}
         unplaced: {$ref: "#/components/schemas/Waiting"}
     Job:

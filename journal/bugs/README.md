@@ -49,6 +49,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (762)
+## Fixed (761)
+## Fixed (753)
+## Fixed (754)
+## Fixed (752)
+## Fixed (750)
+## Fixed (740)
+## Fixed (739)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -596,6 +603,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [zeros-touched-in-a-precopy-get-no-memory](memory-zeros-touched-in-a-precopy-get-no-memory.md) | a guest died on pages that had been reserved for it |
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [passes-hung-receiver](passes-hung-receiver.md) | a guest was stopped for 5 s, for a waiting process that had hung long before |
+| [plan-forecasts-a-mode-that-a-vm-cannot-get](plan-forecasts-a-mode-that-a-vm-cannot-get.md) | forecasts ignored what each VM could do |
 | [plan-says-that-it-fits](plan-says-that-it-fits.md) | `ferry plan` said "It fits" of rolls that could not be done |
 | [planner-kept-spread-narrows](planner-kept-spread-narrows.md) | a group gathered in one rack although its policy forbade that |
 | [precopy-stays-in-a-black-hole-for-bulk](precopy-stays-in-a-black-hole-for-bulk.md) | a pre-copy whose bulk lanes lost their large packets never ended |

@@ -9,6 +9,7 @@
 #include "core/fleet/jobs/shares.h"
 #include "core/fleet/model/rules.h"
 #include "core/fleet/settings.h"
+#include "wire/census.h"
 
 namespace ferry::forecast {
 namespace {
@@ -123,6 +124,9 @@ void add_guest(CellLayout& cell, const api::Vm& vm, bool is_in_job, const Invent
   *spec.mutable_labels() = vm.labels();
   if (vm.has_machine() && !inventory.hypervisors().empty()) *spec.mutable_machine() = vm.machine();
   cell.guests.push_back({std::move(spec), vm.host(), is_in_job});
+  // A controller that does not say moves an enrolled guest by post-copy.
+  if (vm.foreign_qemu()) cell.guests.back().no_hybrid = wire::kOnlyPostcopy;
+  if (vm.has_no_hybrid()) cell.guests.back().no_hybrid = vm.no_hybrid();
 }
 
 // Whether no job would give it guests. One that a job is emptying or patching is taken to reopen.

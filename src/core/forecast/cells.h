@@ -19,6 +19,7 @@ struct CellLayout {
     wire::VmSpec spec;
     std::string host;
     bool is_in_job = false;
+    std::optional<std::string> no_hybrid;  // for its next move, as in the API
   };
 
   std::map<std::string, wire::Report> hosts;

@@ -83,19 +83,20 @@ api::Plan::Forecast Figures::forecast(const api::Plan& plan, api::Mode mode,
                                       Duration whole_handover) const {
   api::Plan::Forecast sum;
   sum.set_mode(mode);
-  const bool hybrid = mode == api::hybrid;
   const double moves = plan.moves_size();
   for (const api::Plan::Move& move : plan.moves()) {
+    const api::Mode its_mode = move.why_not_hybrid().empty() ? mode : api::postcopy;
+    const bool hybrid = its_mode == api::hybrid;
     const double bytes = std::max<double>(move.memory_mib(), 1) * kMiB;
     const double speed = bytes_per_s(move.mbit() ? move.mbit() : kUsualLinkMbit);
     const double pass_s = bytes / speed;
     const LaterPasses later = later_passes(bytes, from_seconds(pass_s));
     const double passes = hybrid ? 1 + later.recopied + later.left : 1;
-    const double blackout_s = Figures::blackout_s(bytes, mode);
+    const double blackout_s = Figures::blackout_s(bytes, its_mode);
     const double rest_s = pass_s * (hybrid ? later.left : 1);
     const bool is_whole = hybrid && goes_whole(later.left * bytes, speed, whole_handover);
     const double split_s = is_whole ? 0 : blackout_s + rest_s;
-    const double stall_s = blackout_s + rest_s * (is_whole ? 1 : blocked_share(mode));
+    const double stall_s = blackout_s + rest_s * (is_whole ? 1 : blocked_share(its_mode));
     sum.set_bytes_sent(sum.bytes_sent() + std::round(bytes * passes));
     sum.set_mean_move_s(sum.mean_move_s() + (pass_s * passes + blackout_s) / moves);
     sum.set_mean_split_s(sum.mean_split_s() + split_s / moves);

@@ -30,6 +30,9 @@ TEST(Figures, ADryRunSplitsAHybridGuestOnlyIfItCannotGoWhole) {
   EXPECT_GT(Figures().forecast(plan, api::postcopy, 100ms).mean_split_s(), 7);
   plan.mutable_moves(0)->set_mbit(50);  // the guest writes faster than that
   EXPECT_GT(Figures().forecast(plan, api::hybrid, 100ms).mean_split_s(), 100);
+  plan.mutable_moves(0)->set_why_not_hybrid("its CPU has vmx");
+  EXPECT_EQ(Figures().forecast(plan, api::hybrid, 100ms).mean_stall_s(),
+            Figures().forecast(plan, api::postcopy, 100ms).mean_stall_s());
 }
 
 }  // namespace

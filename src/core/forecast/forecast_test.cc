@@ -127,6 +127,31 @@ TEST(Forecast, MovesAVmInAModeThatItsHostCanDo) {
   EXPECT_FALSE(predict_text(fleet + "mode: 9"));
 }
 
+TEST(Forecast, GivesEachRealVmTheModeThatItWillGet) {
+  const auto split_s = [](const std::string& host, const std::string& vm, const std::string& mode) {
+    const std::string kvm = R"("the domain type 'kvm'")";
+    return predict_text(R"(
+        hosts { id: "a" memory_mib: 8000 hypervisor_kind: "kvm" } evacuate: "a" host_link_mbit: 800
+        hosts { id: "b" memory_mib: 8000 hypervisor_kind: "kvm" }
+        hypervisors { key: "kvm" value { qemu_version: "9" offers: )" +
+                        kvm + host + R"( } }
+        vms { id: "web" host: "a" memory_mib: 8000 machine { needs: )" +
+                        kvm + " } " + vm + " } " + mode)
+        .value()
+        .split_s()
+        .mean();
+  };
+  const std::string unqualified = " no_hybrid: 'it is not qualified'";
+  const std::string by_default = "default_mode: hybrid";
+  const double postcopy = split_s("", "", "mode: postcopy");
+  const double hybrid = split_s("", "", by_default);
+  EXPECT_LT(hybrid, postcopy);
+  EXPECT_EQ(split_s("", "no_hybrid: 'its CPU has vmx'", by_default), postcopy);
+  EXPECT_EQ(split_s("", "foreign_qemu: true", by_default), postcopy);
+  EXPECT_EQ(split_s(unqualified, "", by_default), postcopy);
+  EXPECT_EQ(split_s(unqualified, "foreign_qemu: true no_hybrid: ''", by_default), hybrid);
+}
+
 TEST(Forecast, CountsOnNoRoomInAClosedHost) {
   const std::string fleet = R"(
       hosts { id: "a" memory_mib: 100 } vms { id: "vm" host: "a" memory_mib: 80 }

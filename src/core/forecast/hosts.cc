@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "core/fleet/model/rules.h"
+#include "wire/nesting.h"
 #include "wire/receipt.h"
 
 namespace ferry::forecast {
@@ -57,7 +58,7 @@ Hosts::Hosts(const CellLayout& cell, const api::Rules& rules, Listener listener,
   for (const CellLayout::Guest& guest : cell.guests) {
     Host& host = hosts_.at(guest.host);
     host.guests.insert(guests_.size());
-    guests_.push_back({guest.spec, &host});
+    guests_.push_back({.spec = guest.spec, .host = &host, .no_hybrid = guest.no_hybrid});
   }
   leader_.set_rules(with_notices_run_for(cell.begins_at, rules));
   leader_.set_hosts(listed);
@@ -127,7 +128,12 @@ void Hosts::end_move(Index index, wire::Outcome::Result result) {
     note_news(side);
   }
   const bool moved = result == wire::Outcome::COMPLETED;
-  guest = {guest.spec, moved ? guest.destination : guest.host, guest.generation + moved};
+  // A guest keeps its CPU, but arrives in a QEMU and a process of its destination's.
+  if (moved && guest.no_hybrid != wire::kMayRunVms) guest.no_hybrid.reset();
+  guest = {.spec = guest.spec,
+           .host = moved ? guest.destination : guest.host,
+           .generation = guest.generation + moved,
+           .no_hybrid = guest.no_hybrid};
   guest.host->guests.insert(index);
 }
 
@@ -162,6 +168,8 @@ wire::Report Hosts::report(Host& host) {
     image.set_generation(guest.generation + (is_source ? 0 : 1));
     image.set_state(is_source ? (is_split ? Image::FROZEN : Image::RUNNING)
                               : (is_split ? Image::SPLIT : Image::INCOMING));
+    if (guest.spec.has_machine()) image.mutable_condition()->set_may_run_vms(false);
+    if (guest.no_hybrid) image.mutable_condition()->set_no_hybrid(*guest.no_hybrid);
     if (guest.move.id().empty()) continue;
     // The leader waits for a real VM's XML, and passes it on unread.
     if (is_source && guest.spec.has_machine()) image.mutable_condition()->set_domain("<domain/>");

@@ -65,6 +65,7 @@ class Hosts {
     Host* destination = nullptr;
     bool released = false;
     Progress progress;
+    std::optional<std::string> no_hybrid;
   };
 
   void submit(const CellLayout& cell, Time now);

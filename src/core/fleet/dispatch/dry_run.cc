@@ -9,6 +9,7 @@
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/unmovable.h"
+#include "core/fleet/model/compatibility.h"
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/rehearsal.h"
 #include "core/fleet/status/job_views.h"
@@ -76,6 +77,7 @@ api::Plan dry_run(const Model& model, const Job& job) {
     move.set_source(survey.hosts[planned.source]->name());
     move.set_destination(survey.hosts[planned.destination]->name());
     move.set_memory_mib(to_mib(spec.pages()));
+    move.set_why_not_hybrid(why_not_hybrid(*survey.hosts[planned.source]->report, spec));
     const std::vector<Layout::Host>& hosts = survey.layout.hosts;
     const Pace pace = pace_of(survey.layout, planned.source, planned.destination, 0);
     const double measured = pace.is_slow() ? pace.mbit : hosts[planned.source].sent_mbit;

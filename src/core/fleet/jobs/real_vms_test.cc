@@ -180,6 +180,31 @@ TEST_F(RealVms, UnderKvmOnlyOneThatIsKnownToRunNoVmsMovesInHybridMode) {
   }
 }
 
+// An older agent or ferry-qemu says nothing of QEMU's log, as for "silent".
+TEST_F(RealVms, OneThatWasEnrolledAsItRanDecidesItsOwnModeOnAnyHost) {
+  offer("r0h0").set_no_hybrid("its kernel is too old");
+  rig.run(1s);
+  const auto condition = [&](const char* name) {
+    return rig.hosts["r0h0"].images.at(name).guest.mutable_condition();
+  };
+  for (const char* name : {"able", "unable", "silent"}) {
+    rig.create(name, "r0h0", 512, kMachine);
+    condition(name)->set_foreign_ram(true);
+  }
+  condition("able")->set_no_hybrid("");
+  condition("unable")->set_no_hybrid("its log misses writes");
+  rig.run(1s);
+  rig.submit(R"(kind: evacuate hosts: "r0h0")");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  ASSERT_EQ(rig.cell->migrations().size(), 3);
+  for (const api::Migration& move : rig.cell->migrations()) {
+    EXPECT_EQ(move.mode(), move.vm() == "able" ? api::hybrid : api::postcopy);
+    if (move.vm() == "able") continue;
+    EXPECT_THAT(move.why_not_hybrid(),
+                HasSubstr(move.vm() == "unable" ? "misses writes" : "enrolled as it ran"));
+  }
+}
+
 TEST_F(RealVms, AnEnrolmentIsOnlyPresumedLostUntilItsDomainHasCome) {
   ModelHosts::Host& host = rig.hosts["r0h0"];
   for (const char* name : {"waits", "came"}) {

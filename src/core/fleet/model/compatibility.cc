@@ -65,19 +65,29 @@ std::string HostKinds::explain(const Objections& known) const {
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
+std::optional<std::string> own_no_hybrid(const wire::GuestCondition& condition,
+                                         const wire::VmSpec& spec) {
+  if (!spec.has_machine()) return std::nullopt;
+  if (condition.has_no_hybrid()) return condition.no_hybrid();
+  if (condition.foreign_ram()) return wire::kOnlyPostcopy;
+  if (condition.may_run_vms()) return wire::kMayRunVms;
+  if (!condition.has_may_run_vms() &&
+      std::ranges::count(spec.machine().needs(), wire::feature(wire::kDomainType, "kvm")) > 0) {
+    return wire::kMayRunVmsUnseen;
+  }
+  return std::nullopt;
+}
+
 std::string why_not_hybrid(const wire::Report& host, const wire::VmSpec& spec) {
   if (!spec.has_machine()) return "";
+  const std::string& of_host = host.hypervisor().no_hybrid();
   for (const wire::GuestReport& guest : host.guests()) {
     if (guest.spec().vm() != spec.vm()) continue;
-    const wire::GuestCondition& condition = guest.condition();
-    if (condition.foreign_ram()) return wire::kOnlyPostcopy;
-    if (condition.may_run_vms()) return wire::kMayRunVms;
-    if (!condition.has_may_run_vms() && host.hypervisor().no_hybrid().empty() &&
-        std::ranges::count(spec.machine().needs(), wire::feature(wire::kDomainType, "kvm")) > 0) {
-      return wire::kMayRunVmsUnseen;
-    }
+    const std::optional<std::string> own = own_no_hybrid(guest.condition(), spec);
+    // A reason that is known says more than a doubt.
+    if (own && (own != wire::kMayRunVmsUnseen || of_host.empty())) return *own;
   }
-  return host.hypervisor().no_hybrid();
+  return of_host;
 }
 
 std::string why_unmovable(const wire::Report& host, const wire::VmSpec& spec,

@@ -4,6 +4,7 @@
 
 #include "core/fleet/jobs/blocked_hosts.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/model/compatibility.h"
 #include "core/fleet/model/namesakes.h"
 #include "core/fleet/status/concerns.h"
 #include "core/fleet/status/job_views.h"
@@ -252,6 +253,10 @@ api::Vm view_of(const Model& model, const Vm& vm) {
   view.set_suspended(condition.suspended());
   view.set_enrolled(status.enrolled);
   view.set_foreign_qemu(condition.foreign_ram());
+  if (const auto why = own_no_hybrid(condition, spec);
+      why && (condition.has_machine() || condition.foreign_ram())) {
+    view.set_no_hybrid(*why);
+  }
   view.set_unmovable(condition.unmovable());
   if (spec.has_machine()) *view.mutable_machine() = wire::spell_out(rewired_spec_of(vm).machine());
   for (const Migration* migration : *vm.migrations) {

@@ -137,7 +137,7 @@ Exit print_inventory(Client& client, const Json& given) {
   }
   inventory["vms"] =
       list("/v1/vms", {"id", "host", "state", "memory_mib", "priority", "anti_affinity", "labels",
-                       "host_selector", "unmovable", "machine"});
+                       "host_selector", "unmovable", "machine", "foreign_qemu", "no_hybrid"});
   const Json status = client.api().get("/v1/status");
   if (const auto* settings = field(status, "settings").if_object()) {
     inventory.insert(settings->begin(), settings->end());
