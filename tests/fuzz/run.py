@@ -25,6 +25,7 @@ SCRIPTED = {
     "machine",
     "orders",
     "outcomes",
+    "page_stream",
     "supervisor",
 }
 

@@ -289,6 +289,29 @@ TEST_F(SupervisorTest, GivesALargeGuestLongerToBeginTracking) {
   EXPECT_EQ(supervisor->condition().trouble(), Condition::NONE);
 }
 
+TEST_F(SupervisorTest, RepeatsATrackThatIsNotYetDoneAtEachTickButNotForEver) {
+  outbound.phase = SourcePhase::kOffered;
+  attach(Status::RUNNING);
+  Status tracking = status(Status::RUNNING);
+  tracking.set_tracking(true);
+  const auto answer_at_next_tick = [&](bool not_yet) {
+    wait(1);
+    ASSERT_EQ(next(), Command::kTrack);
+    tracking.set_not_yet(not_yet);
+    ASSERT_TRUE(supervisor->on_status(tracking));
+    ASSERT_EQ(next(), Command::COMMAND_NOT_SET);
+  };
+  ask(GuestRequest::kTrack);
+  for (uint32_t i = 0; i < 4 * Supervisor::kOverdueTicks; ++i) answer_at_next_tick(true);
+  EXPECT_THAT(answers, testing::IsEmpty());
+  answer_at_next_tick(false);
+  EXPECT_EQ(answers.at(0).kind, GuestAnswer::Kind::kDone);
+
+  ask(GuestRequest::kTrack);
+  for (int i = 0; i < 1000 && answers.size() == 1; ++i) answer_at_next_tick(true);
+  EXPECT_EQ(answers.at(1).kind, GuestAnswer::Kind::kRefused);
+}
+
 TEST_F(SupervisorTest, AStopWaitsForALargeGuestToEndItsTrackingButNotForEver) {
   wire::Orders::Migrate order;
   order.mutable_spec()->mutable_vm()->set_pages(512 * kGiB / kPageBytes);

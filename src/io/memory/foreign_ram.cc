@@ -121,23 +121,28 @@ bool ForeignRam::peek(uint64_t offset, std::span<std::byte> into) const {
 }
 
 // The hold ends with QEMU, so it also shows that the id was still that process's.
-bool ForeignRam::read(const migration::PageRanges& ranges, std::span<std::byte> into) const {
+bool ForeignRam::vouches_for(Reading reading) const {
+  return reading == Reading::kFinal ? is_held() : !is_gone();
+}
+
+bool ForeignRam::read(const migration::PageRanges& ranges, std::span<std::byte> into,
+                      Reading reading) const {
   FERRY_CHECK(into.size() == migration::count_pages(ranges) * kPageBytes);
   for (const migration::PageRange& range : ranges) {
     if (!peek(range.begin * kPageBytes, into.first(range.size() * kPageBytes))) return false;
     into = into.subspan(range.size() * kPageBytes);
   }
-  return is_held();
+  return vouches_for(reading);
 }
 
-uint64_t ForeignRam::zeros_end(PageIndex page) const {
+uint64_t ForeignRam::zeros_end(PageIndex page, Reading reading) const {
   std::array<std::byte, kMostZerosAtOnce * kPageBytes> room;  // NOLINT(*-member-init): as peeked
   const uint64_t offset = page.value * kPageBytes;
   const std::span glimpse = std::span(room).first(kGlimpseBytes);
   if (!peek(offset, glimpse) || !is_blank(glimpse)) return page.value;
   const uint64_t count = std::min(kMostZerosAtOnce, pages_ - page.value);
   const std::span pages = std::span(room).first(count * kPageBytes);
-  if (!peek(offset, pages) || !is_held()) return page.value;
+  if (!peek(offset, pages) || !vouches_for(reading)) return page.value;
   uint64_t zeros = 0;
   while (zeros < count && is_blank(pages.subspan(zeros * kPageBytes, kPageBytes))) ++zeros;
   return page.value + zeros;

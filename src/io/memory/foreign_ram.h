@@ -52,16 +52,20 @@ class ForeignRam {
   bool is_gone() const;
   void kill() const;
 
-  // Promise 2: these two vouch only for what they have read while the VM was held.
-  [[nodiscard]] bool read(const migration::PageRanges& ranges, std::span<std::byte> into) const;
+  // Promise 2: a final reading vouches only for what it has read while the VM was held. A
+  // provisional one is for a pre-copy, in which the dirty bits tell of any later write.
+  enum class Reading { kFinal, kProvisional };
+  [[nodiscard]] bool read(const migration::PageRanges& ranges, std::span<std::byte> into,
+                          Reading reading = Reading::kFinal) const;
   // See SourceMemory::zeros_end().
-  uint64_t zeros_end(PageIndex page) const;
+  uint64_t zeros_end(PageIndex page, Reading reading = Reading::kFinal) const;
   // About how many pages are not zeros.
   uint64_t survey() const;
 
  private:
   ForeignRam(const ForeignLayout& layout, Fd pidfd, Fd hold);
   bool peek(uint64_t offset, std::span<std::byte> into) const;
+  bool vouches_for(Reading reading) const;
 
   ForeignLayout layout_;
   uint64_t pages_ = 0;

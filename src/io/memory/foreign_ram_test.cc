@@ -50,6 +50,17 @@ TEST_F(ForeignRamTest, ReadsAcrossItsParts) {
   EXPECT_EQ(ram.zeros_end(PageIndex(3)), 3);
 }
 
+TEST_F(ForeignRamTest, GivesProvisionalReadingsWhileTheVmRunsButNotOnceItsQemuIsGone) {
+  constexpr auto kProvisional = ForeignRam::Reading::kProvisional;
+  dump = Fd();
+  EXPECT_TRUE(open().read({{0, 4}}, read, kProvisional));
+  EXPECT_EQ(read.back(), std::byte{9});
+  EXPECT_EQ(open().zeros_end(PageIndex(2), kProvisional), 3);
+  ++layout.started;  // another process has its id
+  EXPECT_FALSE(open().read({{0, 4}}, read, kProvisional));
+  EXPECT_EQ(open().zeros_end(PageIndex(2), kProvisional), 2);
+}
+
 TEST_F(ForeignRamTest, VouchesForNothingOnceTheHoldHasEnded) {
   const ForeignRam ram = open();
   EXPECT_FALSE(ram.may_have_run());

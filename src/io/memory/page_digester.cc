@@ -11,6 +11,9 @@ namespace {
 
 // Equal pages must have equal digests, so the nonce is fixed.
 constexpr std::array<unsigned char, 12> kNonce{};
+// Another process's RAM is copied before it is digested, in parts that stay in the cache.
+constexpr uint64_t kPagesCopiedAtOnce = 32;
+constexpr auto kProvisional = ForeignRam::Reading::kProvisional;
 
 }  // namespace
 
@@ -62,24 +65,47 @@ void PageDigester::digest(std::span<const std::byte> pages,
   }
 }
 
+bool PageDigester::digest(const Image& image, migration::PageRange range,
+                          std::span<migration::Digest> digests) const {
+  const ForeignRam* foreign = image.foreign();
+  if (foreign == nullptr) {
+    digest(image.bytes(range), digests);
+    return true;
+  }
+  thread_local std::vector<std::byte> room(kPagesCopiedAtOnce * kPageBytes);
+  for (uint64_t done = 0; done < range.size(); done += kPagesCopiedAtOnce) {
+    const uint64_t count = std::min(range.size() - done, kPagesCopiedAtOnce);
+    const std::span copy = std::span(room).first(count * kPageBytes);
+    if (!foreign->read({{range.begin + done, range.begin + done + count}}, copy, kProvisional)) {
+      return false;
+    }
+    digest(copy, digests.subspan(done, count));
+  }
+  return true;
+}
+
 void PageDigester::read(const Image& image, migration::Reading& reading) const {
+  const ForeignRam* foreign = image.foreign();
+  bool is_readable = true;
   reading.digests.resize(count_pages(reading.data));
   std::span<migration::Digest> rest = reading.digests;
   for (const migration::PageRange& range : reading.data) {
-    digest(image.bytes(range), rest.first(range.size()));
+    is_readable &= digest(image, range, rest.first(range.size()));
     rest = rest.subspan(range.size());
   }
   migration::PageRanges zeros;
   for (const migration::PageRange& range : reading.zeros) {
     for (uint64_t page = range.begin; page < range.end;) {
-      const uint64_t end = std::min(image.zeros_end(PageIndex(page)), range.end);
+      const uint64_t end =
+          std::min(range.end, foreign != nullptr ? foreign->zeros_end(PageIndex(page), kProvisional)
+                                                 : image.zeros_end(PageIndex(page)));
       if (end > page) append_range(zeros, {page, end});
       page = std::max(end, page + 1);
     }
   }
   reading.zeros = std::move(zeros);
   // What can't be read shows as zeros, and says nothing of the guest's memory.
-  if (image.damaged()) reading = {};
+  if (image.damaged() || !is_readable) reading = {};
 }
 
 }  // namespace ferry::memory

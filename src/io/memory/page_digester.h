@@ -26,6 +26,9 @@ class PageDigester {
 
  private:
   PageDigester() = default;
+  // False if those pages can't be read.
+  bool digest(const Image& image, migration::PageRange range,
+              std::span<migration::Digest> digests) const;
 
   uint64_t id_ = 0;
   std::array<unsigned char, kKeyBytes> key_{};

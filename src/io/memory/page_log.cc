@@ -53,4 +53,9 @@ void PageLog::clear_dirty(migration::PageRange range) const {
       range, [this](uint64_t i, uint64_t mask) { std::atomic_ref(dirty_[i]).fetch_and(~mask); });
 }
 
+void PageLog::set_dirty(migration::PageRange range) const {
+  migration::for_each_word(
+      range, [this](uint64_t i, uint64_t mask) { std::atomic_ref(dirty_[i]).fetch_or(mask); });
+}
+
 }  // namespace ferry::memory

@@ -28,6 +28,7 @@ class PageLog {
   uint64_t take_dirty_word(uint64_t index) const;
   uint64_t dirty_word(uint64_t index) const;
   void clear_dirty(migration::PageRange range) const;
+  void set_dirty(migration::PageRange range) const;
 
  private:
   PageLog(SharedFile file, uint64_t pages);

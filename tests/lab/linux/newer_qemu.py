@@ -12,7 +12,7 @@ _FOLDER = system.REPOSITORY / "build/linux/qemu-10"
 _SUITE = "bookworm-backports"
 
 
-def _is_installed():
+def is_installed():
     said = system.run("qemu-system-x86_64", "--version")
     return int(re.search(r"version (\d+)", said)[1]) >= 10
 
@@ -22,7 +22,7 @@ def fetch():
     _FOLDER.parent.mkdir(parents=True, exist_ok=True)
     with open(_FOLDER.with_suffix(".lock"), "w") as lock:
         fcntl.lockf(lock, fcntl.LOCK_EX)
-        if not _FOLDER.exists() and not _is_installed():
+        if not _FOLDER.exists() and not is_installed():
             _download()
 
 
@@ -55,7 +55,7 @@ def _download():
 
 def mount():
     """In a sandbox, puts it in the place of the system's."""
-    if not _is_installed():
+    if not is_installed():
         system.run("mount", "-t", "overlay", "-o", f"lowerdir={_FOLDER}:/usr", "overlay", "/usr")
         modules = "lib/x86_64-linux-gnu/qemu"  # it must not find the older one's
         system.run("mount", "--bind", _FOLDER / modules, f"/usr/{modules}")

@@ -69,7 +69,9 @@ Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, D
   const Result<memory::ForeignLayout> layout =
       ForeignQemu::enrol(monitor, identity.shape.pages, *local);
   if (!layout) return fail(layout.error());
-  const Notes notes{.enrolled_at_ns = guest::unix_time_ns(), .owners_stay = owners_stay};
+  const Notes notes{.enrolled_at_ns = guest::unix_time_ns(),
+                    .owners_stay = owners_stay,
+                    .log_kind = ForeignQemu::log_kind(monitor, static_cast<pid_t>(layout->pid))};
   if (const Result<> written = notes.write(&*layout); !written) return fail(written.error());
   allow_reverts(domain, identity.vm.value);
   return notes;

@@ -211,6 +211,7 @@ Result<Blocks> Blocks::find(Qmp& monitor, pid_t qemu, const std::string& local_x
   blocks.has_footers_ = form->find("send-section-footer: off") == std::string::npos;
   std::set<std::string> regions;
   std::vector<memory::ForeignLayout::Part> found(backends.size());
+  std::vector<std::string> names(backends.size());
   for (const RamBlock& block : all) {
     // A card's ROM is mapped only while it is read, and several cards may have one of that name.
     if (is_rom(block.name)) {
@@ -231,11 +232,16 @@ Result<Blocks> Blocks::find(Qmp& monitor, pid_t qemu, const std::string& local_x
       blocks.others_.push_back({.name = block.name, .bytes = block.bytes, .address = *address});
     } else {
       found.at(backend - backends.begin()) = {*address, block.bytes};
+      names.at(backend - backends.begin()) = block.name;
     }
   }
   const Result<memory::ForeignLayout::Parts> parts = pad(found);
   if (!parts) return fail(parts.error());
   blocks.backends_ = *parts;
+  for (uint64_t index = 0, first = 0; index < found.size(); ++index) {
+    blocks.places_[names[index]] = {first, first + found[index].bytes / kPageBytes};
+    first += wire::padded_bytes(found[index].bytes) / kPageBytes;
+  }
   return blocks;
 }
 

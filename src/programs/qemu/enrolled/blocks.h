@@ -3,6 +3,7 @@
 #include "io/memory/foreign_ram.h"
 #include "programs/qemu/checks/source_facts.h"
 #include "programs/qemu/links/qmp.h"
+#include "programs/qemu/writes/written_pages.h"
 
 namespace ferry::qemu::enrolled {
 
@@ -25,6 +26,7 @@ class Blocks {
   static Result<Blocks> find(Qmp& monitor, pid_t qemu, const std::string& local_xml, Check check);
 
   const memory::ForeignLayout::Parts& backends() const { return backends_; }
+  const BlockPlaces& places() const { return places_; }  // of the backends
 
   // Makes what QEMU's migration would have written with x-ignore-shared, out of what
   // xen-save-devices-state has. The VM must be stopped.
@@ -35,6 +37,7 @@ class Blocks {
 
   pid_t qemu_ = 0;
   memory::ForeignLayout::Parts backends_{};
+  BlockPlaces places_;
   std::vector<RamBlock> others_;
   // The streams of machine types up to 2.3 have neither, and their QEMU can't read them.
   bool has_configuration_ = true;

@@ -29,8 +29,6 @@ Result<Fd> open_empty_image() {
   return memory::reopen(file.get(), O_RDONLY);
 }
 
-}  // namespace
-
 Result<> cover_disks(Qmp& qemu, const std::vector<std::string>& nodes) {
   if (nodes.empty()) return {};
   const Result<Fd> image = open_empty_image();
@@ -51,13 +49,29 @@ Result<> cover_disks(Qmp& qemu, const std::vector<std::string>& nodes) {
   return {};
 }
 
-Result<> uncover_disks(Qmp& qemu, uint64_t count) {
-  for (uint64_t index = 0; index < count; ++index) {
-    Result<> removed = qemu.order("blockdev-del", {{"node-name", cover_name(index)}});
+}  // namespace
+
+Result<> DiskCovers::put_on(const std::vector<std::string>& nodes) {
+  if (nodes == covered_) return {};
+  Result<> done = take_off();
+  if (!done) return done;
+  notes_.covers = nodes.size();
+  done = notes_.write();
+  if (done) done = cover_disks(qemu_, nodes);
+  if (done) covered_ = nodes;
+  return done;
+}
+
+Result<> DiskCovers::take_off() {
+  if (!may_exist()) return {};
+  covered_.clear();
+  for (uint64_t index = 0; index < notes_.covers; ++index) {
+    Result<> removed = qemu_.order("blockdev-del", {{"node-name", cover_name(index)}});
     if (!removed && !removed.error().starts_with("Failed to find node")) return removed;
   }
-  if (count > 0) std::ignore = qemu.call("remove-fd", {{"fdset-id", kImageFdSet}});
-  return {};
+  std::ignore = qemu_.call("remove-fd", {{"fdset-id", kImageFdSet}});
+  notes_.covers = 0;
+  return notes_.write();
 }
 
 }  // namespace ferry::qemu::enrolled

@@ -10,13 +10,11 @@
 #include "programs/guest/server.h"
 #include "programs/qemu/disks/drives.h"
 #include "programs/qemu/enrolled/admission.h"
-#include "programs/qemu/enrolled/disk_covers.h"
 #include "programs/qemu/enrolled/monitor.h"
 #include "programs/qemu/enrolled/ram_keeper.h"
 #include "programs/qemu/links/pending_reboot.h"
 #include "programs/qemu/state/ending.h"
 #include "programs/qemu/state/trailer.h"
-#include "wire/census.h"
 
 namespace ferry::qemu::enrolled {
 namespace {
@@ -24,9 +22,14 @@ namespace {
 constexpr Duration kTendInterval = 200ms;
 constexpr Duration kIntervalBeforeCommit = 5ms;  // nothing tells of a signal to a frozen process
 constexpr Duration kKeeperInterval = 1s;
+// QEMU refuses hot-plugging and libvirt's own migration while its log runs. An agent asks about
+// once a second.
+constexpr Duration kLongestLogWithoutAgent = 10s;
 constexpr int kTriesToFreeze = 20;
 constexpr const char* kInterrupted =
     "its last handover was interrupted, and it has yet to run again";
+constexpr const char* kReplaced = "its process was replaced after the move was offered";
+constexpr const char* kLogFailed = "its last writes are unknown: ";
 constexpr const char* kShutDown = "the VM has shut down";
 constexpr const char* kDisturbed = "the VM was reset, resumed or shut down as it stopped";
 
@@ -51,6 +54,8 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
       qemu_(std::move(ram), monitor),
       log_(qemu_.pid(), identity.vm.value),
       notes_(notes),
+      covers_(monitor, notes_),
+      tracking_(identity, domain, monitor, notes_, covers_),
       silence_(domain.finder()),
       life_(monitor, notes_, identity.shape.pages,
             status_file_of(domain.host().libvirt, identity.vm.value)),
@@ -81,7 +86,11 @@ void EnrolledVm::keep_domain() {
 Result<> EnrolledVm::look() {
   silence_.on_question();
   Result<> movable = life_.look();
-  if (movable) movable = note_opened_files();
+  // The covers' own files are no disks of the VM's.
+  if (movable && !covers_.may_exist()) movable = note_opened_files();
+  if (life_.has_answered() && notes_.log_kind == LogKind::kUnknown) {
+    notes_.log_kind = ForeignQemu::log_kind(monitor_, qemu_.pid());
+  }
   if (life_.has_answered()) silence_.on_answer();
   if (life_.runs()) {
     record_.on_run(unix_time());
@@ -106,12 +115,19 @@ void EnrolledVm::publish(const Result<>& movable) {
   life_.tell(status);
   if (notes_.stage == Stage::kStopped && !runs_in_handover()) status.set_run(status.STOPPED);
   status.set_foreign_ram(true);
+  tracking_.tell(status);
   if (!movable) status.set_unmovable(movable.error());
   const MutexLock lock(mutex_);
   status_ = std::move(status);
 }
 
+bool EnrolledVm::has_shut_down() const {
+  const MutexLock lock(mutex_);
+  return status_.run() == wire::GuestStatus::SHUT_DOWN;
+}
+
 wire::GuestStatus EnrolledVm::status() const {
+  asked_at_ = now();
   MutexLock lock(mutex_);
   wire::GuestStatus status = status_;
   lock.unlock();
@@ -140,9 +156,12 @@ Result<std::string> EnrolledVm::describe() {
   if (notes_.stage != Stage::kFree) return fail(kInterrupted);
   offer_.reset();
   if (const Result<> up = drives::check_storage_answers(opened_); !up) return fail(up.error());
+  tracking_.begin_move();
+  const Result<> tidied = tracking_.tidy();
   drives_.clear();
   clock_.read_soon();
   if (const Result<> movable = look(); !movable) return fail(movable.error());
+  if (!tidied && covers_.may_exist()) return fail(tidied.error());
   Result<Description> description = domain_.offer(qemu_.pid(), opened_);
   if (!description) return fail(description.error());
   const Result<std::string> local = local_xml_of(domain_);
@@ -163,9 +182,11 @@ Result<Fd> EnrolledVm::stop(const wire::GuestCommand::Stop& /*command*/) {
   if (has_shut_down()) return fail(kShutDown);
   if (!saved_state_) {
     if (notes_.stage != Stage::kFree) return fail(kInterrupted);
-    const Result<Description> description = guard();
-    Result<Fd> state = description ? save(*description) : fail(description.error());
-    if (!state) std::ignore = give_back();
+    Result<Fd> state = hand_over(/*by_log=*/tracking_.hurry());
+    // QEMU can't save a VM twice without running it, so one whose log has failed is stopped afresh.
+    if (!state && state.error().starts_with(kLogFailed) && notes_.stage == Stage::kFree) {
+      state = hand_over(/*by_log=*/false);
+    }
     publish({});
     if (!state) return state;
     saved_state_ = std::move(*state);
@@ -174,21 +195,28 @@ Result<Fd> EnrolledVm::stop(const wire::GuestCommand::Stop& /*command*/) {
   return Fd(::fcntl(saved_state_.get(), F_DUPFD_CLOEXEC, 0));
 }
 
+Result<Fd> EnrolledVm::hand_over(bool by_log) {
+  const Result<Description> description = guard();
+  Result<Fd> state = description ? save(*description, by_log) : fail(description.error());
+  if (!state) std::ignore = give_back();
+  return state;
+}
+
 Result<int> EnrolledVm::libvirts_state() const {
   const Result<libvirt::Handle> domain = domain_.finder()();
   return domain ? state_of(*domain) : fail(domain.error());
 }
 
-Result<> EnrolledVm::check_paused() {
+Result<> EnrolledVm::check_state(std::string_view expected) {
   const Result<Json> status = monitor_.call("query-status");
   if (!status) return fail(status.error());
-  return text_at(*status, "/status") == "paused" ? Result<>() : fail(kDisturbed);
+  return text_at(*status, "/status") == expected ? Result<>() : fail(kDisturbed);
 }
 
 // By the rules of LibvirtView: libvirt refuses to suspend or resume a domain that sleeps, and its
 // lock holds every other change back. What got in before either is found by the looks that follow.
 Result<Description> EnrolledVm::guard() {
-  if (!offer_) return fail("its process was replaced after the move was offered");
+  if (!offer_) return fail(kReplaced);
   is_coming_back_ = was_left_running_ = may_lack_disks_ = false;
   ram_keeper::start(ram_keeper_, domain_.host(), qemu_.pid());
   // This comes before the note, since only libvirt can undo what comes after that.
@@ -214,7 +242,7 @@ Result<Description> EnrolledVm::guard() {
   return description;
 }
 
-Result<Fd> EnrolledVm::save(const Description& description) {
+Result<Fd> EnrolledVm::save(const Description& description, bool by_log) {
   const Result<libvirt::Handle> handle = domain_.finder()();
   if (!handle) return fail(handle.error());
   const Result<Fd> file = qemu_.prepare_to_save();
@@ -222,26 +250,15 @@ Result<Fd> EnrolledVm::save(const Description& description) {
   const Result<std::vector<std::string>> disks = drives::writable_nodes(monitor_);
   if (!disks) return fail(disks.error());
   if (const Result<> copied = bitmaps_.make(monitor_); !copied) return fail(copied.error());
-  notes_.covers = disks->size();
-  if (const Result<> noted = notes_.write(); !noted) return fail(noted.error());
-  if (const Result<> covered = cover_disks(monitor_, *disks); !covered) {
-    return fail(covered.error());
-  }
+  if (const Result<> covered = covers_.put_on(*disks); !covered) return fail(covered.error());
   if (const Result<> noted = enter(Stage::kStopped); !noted) return fail(noted.error());
-  record_.on_stop(unix_time());
   clock_.on_stop(now());
-  if (const Result<> stopped = monitor_.order("stop"); !stopped) return fail(stopped.error());
-  std::ignore = monitor_.read_events();
-  was_left_running_ = false;
-  if (const Result<> paused = check_paused(); !paused) return fail(paused.error());
-  if (const Result<> flushed = drives::flush(monitor_, *disks); !flushed) {
-    return fail(flushed.error());
-  }
-  may_lack_disks_ = true;
-  const Result<std::string> devices = qemu_.save_devices(*file);
+  const Result<std::string> devices = by_log ? stop_by_log() : stop_and_save(*file, *disks);
   if (!devices) return fail(devices.error());
   if (const Result<> held = qemu_.hold(); !held) return fail(held.error());
-  if (const Result<> paused = check_paused(); !paused) return fail(paused.error());
+  if (const Result<> same = check_state(by_log ? "postmigrate" : "paused"); !same) {
+    return fail(same.error());
+  }
   if (const Result<> frozen = freeze(*handle); !frozen) return fail(frozen.error());
   // Any resume before the hold has woken the domain in libvirt's eyes.
   std::ignore = monitor_.read_events();
@@ -249,6 +266,7 @@ Result<Fd> EnrolledVm::save(const Description& description) {
     return fail(kDisturbed);
   }
 
+  tracking_.collect_writes();
   const Offer& offer = offer_.value();
   const Result<std::string> stream = offer.blocks.make_stream(
       select_one(parse_xml(description.live), "domain/os/type/@machine"), *devices);
@@ -265,6 +283,33 @@ Result<Fd> EnrolledVm::save(const Description& description) {
   if (const Result<> ended = append_trailer(state, trailer); !ended) return fail(ended.error());
   if (is_asked_to_end(qemu_.pid())) return fail(kDisturbed);
   return state;
+}
+
+// Both give the devices' state, and leave QEMU without its disks.
+Result<std::string> EnrolledVm::stop_and_save(const Fd& file,
+                                              const std::vector<std::string>& disks) {
+  record_.on_stop(unix_time());
+  if (const Result<> stopped = monitor_.order("stop"); !stopped) return fail(stopped.error());
+  std::ignore = monitor_.read_events();
+  was_left_running_ = false;
+  if (const Result<> paused = check_state("paused"); !paused) return fail(paused.error());
+  if (const Result<> flushed = drives::flush(monitor_, disks); !flushed) {
+    return fail(flushed.error());
+  }
+  may_lack_disks_ = true;
+  return qemu_.save_devices(file);
+}
+
+// QEMU's migration looks at the result of its own flush.
+Result<std::string> EnrolledVm::stop_by_log() {
+  may_lack_disks_ = true;
+  const Time asked_at = now();
+  Result<WriteLog::Ending> ending = tracking_.finish();
+  record_.on_stop(unix_time() - (now() - (ending ? ending->stopped_at : asked_at)));
+  if (!ending) return fail(kLogFailed + ending.error());
+  std::ignore = monitor_.read_events();
+  was_left_running_ = false;
+  return std::move(ending->devices);
 }
 
 // QEMU must owe libvirt no answer. It would give that to a libvirtd that had restarted meanwhile,
@@ -300,6 +345,10 @@ Result<> EnrolledVm::give_back() {
   is_coming_back_ = true;
   saved_state_ = Fd();
   qemu_.thaw();
+  tracking_.end_log();
+  if (Result<> over = notes_.has_loan ? WriteLog::await_end(monitor_) : Result<>(); !over) {
+    return over;
+  }
   if (Result<> released = qemu_.release(domain_.finder(), long_job_); !released) return released;
   const Result<int> shown = libvirts_state();
   if (!shown) return fail(shown.error());
@@ -307,8 +356,9 @@ Result<> EnrolledVm::give_back() {
   if (*shown == VIR_DOMAIN_PMSUSPENDED) {
     if (Result<> woken = wake(); !woken) return woken;
   }
-  if (Result<> uncovered = uncover_disks(monitor_, notes_.covers); !uncovered) return uncovered;
-  notes_.covers = 0;
+  if (Result<> bare = tracking_.may_lack_disks() ? Result<>() : covers_.take_off(); !bare) {
+    return bare;
+  }
   bitmaps_.restore(monitor_);
   if (Result<> noted = enter(Stage::kFree); !noted) return noted;
   long_job_.reset();
@@ -346,7 +396,9 @@ Result<> EnrolledVm::wake() {
   if (state == "running") return qemu_.tell_libvirt({"RESUME"});
   if (state == "suspended") return {};
   if (state == "shutdown") return qemu_.tell_libvirt({"RESUME", "SHUTDOWN", "STOP"});
-  if (notes_.stage != Stage::kStopped || (state != "paused" && state != "prelaunch")) {
+  const bool is_as_we_stop_it =
+      state == "paused" || state == "prelaunch" || (state == "postmigrate" && notes_.has_loan);
+  if (notes_.stage != Stage::kStopped || !is_as_we_stop_it) {
     return qemu_.tell_libvirt({"RESUME", "STOP"});
   }
   if (may_lack_disks_) {
@@ -363,7 +415,21 @@ Result<> EnrolledVm::wake() {
 }
 
 Result<> EnrolledVm::track(const wire::GuestCommand::Track& command) {
-  return command.on() ? fail(wire::kOnlyPostcopy) : Result<>();
+  const auto check_fit = [this] {
+    const Result<> up = drives::check_storage_answers(opened_);
+    return up ? look() : up;
+  };
+  Result<> done;
+  if (!command.on()) {
+    tracking_.turn_off();
+  } else if (notes_.stage != Stage::kFree) {
+    done = fail(kInterrupted);
+  } else {
+    done = offer_ ? tracking_.obey(command, {offer_->blocks.places(), check_fit}) : fail(kReplaced);
+  }
+  const MutexLock lock(mutex_);
+  tracking_.tell(status_);
+  return done;
 }
 
 Result<Duration> EnrolledVm::tend() {
@@ -387,17 +453,27 @@ Result<Duration> EnrolledVm::tend() {
   } else if (runs_in_handover()) {
     silence_.on_question();
     std::ignore = run();  // the agent asks that only of a VM that is stopped
-  } else if (notes_.stage == Stage::kFree && life_.is_look_due()) {
-    // libvirt may have passed on an ended process's last command only now.
-    if (qemu_.ram().is_held()) std::ignore = qemu_.release(domain_.finder(), long_job_);
-    long_job_.reset();
-    ram_keeper_.is_running();  // reaps it
-    bitmaps_.finish_restoring(monitor_);
-    publish(look());
+  } else if (notes_.stage == Stage::kFree && (life_.is_look_due() || tracking_.is_tidying_due())) {
+    tend_free_vm();
   }
   const bool may_stay = is_stopped && !runs_in_handover() &&
                         !memory::ControlBlock::may_have_left(guest::kControlBlockFd);
   return may_stay ? kIntervalBeforeCommit : kTendInterval;
+}
+
+void EnrolledVm::tend_free_vm() {
+  // libvirt may have passed on an ended process's last command only now.
+  if (qemu_.ram().is_held()) std::ignore = qemu_.release(domain_.finder(), long_job_);
+  long_job_.reset();
+  ram_keeper_.is_running();  // reaps it
+  bitmaps_.finish_restoring(monitor_);
+  silence_.on_question();
+  if (tracking_.is_tidying_due()) std::ignore = tracking_.tidy();
+  const Result<> movable = look();
+  const bool is_of_no_use =
+      (!movable && life_.has_answered()) || now() > asked_at_.load() + kLongestLogWithoutAgent;
+  if (is_of_no_use) tracking_.end_log();
+  publish(movable);
 }
 
 // The VM is SHUT_DOWN only if its end was asked for.

@@ -7,6 +7,7 @@
 #include "programs/qemu/enrolled/life.h"
 #include "programs/qemu/enrolled/qemu_log.h"
 #include "programs/qemu/enrolled/silence.h"
+#include "programs/qemu/enrolled/tracking.h"
 #include "programs/qemu/links/driver.h"
 #include "programs/qemu/state/clock_keeper.h"
 #include "programs/qemu/state/run_record.h"
@@ -14,7 +15,7 @@
 namespace ferry::qemu::enrolled {
 
 // A VM that was enrolled as it ran, until it has left the QEMU that plain libvirt started. It is
-// only ever the source of a post-copy move. Its stages are in notes.h.
+// only ever the source of a move. Its stages are in notes.h.
 //
 // The VM outlives this process, so a new one takes up the stage that the last one noted. It never
 // runs a VM that it found stopped before it is told to, since the move may have been committed.
@@ -55,15 +56,19 @@ class EnrolledVm final : public Driver {
   void publish(const Result<>& movable);
   Result<> note_opened_files();
   Result<int> libvirts_state() const;
-  Result<> check_paused();
+  Result<> check_state(std::string_view expected);
+  Result<Fd> hand_over(bool by_log);
   Result<Description> guard();
-  Result<Fd> save(const Description& description);
+  Result<Fd> save(const Description& description, bool by_log);
+  Result<std::string> stop_and_save(const Fd& file, const std::vector<std::string>& disks);
+  Result<std::string> stop_by_log();
   Result<> freeze(const libvirt::Handle& domain);
   Result<> give_back();
   Result<> outlast_dump();
   Result<> wake();
   void keep_domain();
-  bool has_shut_down() const { return status().run() == wire::GuestStatus::SHUT_DOWN; }
+  void tend_free_vm();
+  bool has_shut_down() const;
   std::string explain_end();
 
   Domain& domain_;
@@ -71,6 +76,8 @@ class EnrolledVm final : public Driver {
   ForeignQemu qemu_;
   QemuLog log_;
   Notes notes_;
+  DiskCovers covers_;
+  Tracking tracking_;
   Silence silence_;
   Life life_;
   RunRecord record_;
@@ -88,6 +95,7 @@ class EnrolledVm final : public Driver {
   Fd saved_state_;            // the last Stop's answer, until the VM runs again
   libvirt::Handle long_job_;  // in place of a lock that was lost, until QEMU has its disks back
 
+  mutable std::atomic<Time> asked_at_ = now();  // for its status, as by any command of an agent's
   mutable Mutex mutex_;
   wire::GuestStatus status_ FERRY_GUARDED_BY(mutex_);
 };

@@ -97,6 +97,12 @@ Result<memory::ForeignLayout> ForeignQemu::enrol(Qmp& monitor, uint64_t pages,
                                inode, blocks->backends()};
 }
 
+LogKind ForeignQemu::log_kind(Qmp& monitor, pid_t pid) {
+  const std::string arguments = fmt::format("{}", fmt::join(arguments_of(pid), " "));
+  if (arguments.empty()) return LogKind::kUnknown;
+  return find_log_kind(monitor, arguments).value_or(LogKind::kUnknown);
+}
+
 // In one write. QEMU sends every message in one write too, so the two don't mix. Our copy of the
 // socket is closed at once, since libvirt learns of QEMU's end from its closing.
 Result<> ForeignQemu::tell_libvirt(std::initializer_list<std::string_view> events) {

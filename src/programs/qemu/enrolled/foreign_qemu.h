@@ -3,6 +3,7 @@
 #include "io/memory/foreign_ram.h"
 #include "programs/qemu/links/libvirt.h"
 #include "programs/qemu/links/qmp.h"
+#include "programs/qemu/writes/migration_settings.h"
 
 namespace ferry::qemu::enrolled {
 
@@ -14,6 +15,9 @@ class ForeignQemu {
   // changes, and it does so last.
   static Result<memory::ForeignLayout> enrol(Qmp& monitor, uint64_t pages,
                                              const std::string& local_xml);
+
+  // kUnknown if QEMU does not answer.
+  static LogKind log_kind(Qmp& monitor, pid_t pid);
 
   ForeignQemu(memory::ForeignRam ram, Qmp& monitor) : ram_(std::move(ram)), monitor_(monitor) {}
 

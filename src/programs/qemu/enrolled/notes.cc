@@ -1,15 +1,14 @@
 #include "programs/qemu/enrolled/notes.h"
 
-#include "programs/guest/server.h"
 #include "wire/machine.h"
 
 namespace ferry::qemu::enrolled {
 
-std::optional<Notes> Notes::read() {
+std::optional<Notes> Notes::read(int image_fd) {
   memory::ForeignLayout layout{};
   Notes notes;
-  if (::pread(guest::kImageFd, &layout, sizeof layout, 0) != sizeof layout || layout.pid == 0 ||
-      ::pread(guest::kImageFd, &notes, sizeof notes, sizeof layout) != sizeof notes) {
+  if (::pread(image_fd, &layout, sizeof layout, 0) != sizeof layout || layout.pid == 0 ||
+      ::pread(image_fd, &notes, sizeof notes, sizeof layout) != sizeof notes) {
     return std::nullopt;
   }
   return notes;

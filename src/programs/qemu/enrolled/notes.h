@@ -4,6 +4,8 @@
 
 #include "base/units.h"
 #include "io/memory/foreign_ram.h"
+#include "programs/guest/server.h"
+#include "programs/qemu/writes/migration_settings.h"
 
 namespace ferry::qemu::enrolled {
 
@@ -25,9 +27,13 @@ struct Notes {
   uint64_t enrolled_at_ns = 0;  // Unix time
   bool owners_stay = false;
   uint64_t covers = 0;  // the most that its disks may have: see disk_covers.h
+  // The rest is zeros if an earlier version of Ferry has written the notes.
+  LogKind log_kind = LogKind::kUnknown;
+  bool has_loan = false;  // QEMU may have the settings of a log, in place of its own
+  MigrationSettings own_settings;
 
   // Nothing until the domain has been enrolled.
-  static std::optional<Notes> read();
+  static std::optional<Notes> read(int image_fd = guest::kImageFd);
   // The first call needs room, and must give the layout.
   Result<> write(const memory::ForeignLayout* layout = nullptr) const;
 };

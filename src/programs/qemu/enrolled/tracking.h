@@ -1,0 +1,82 @@
+#pragma once
+
+#include "io/memory/page_log.h"
+#include "programs/qemu/domain/domain.h"
+#include "programs/qemu/enrolled/disk_covers.h"
+#include "programs/qemu/enrolled/settings_loan.h"
+#include "programs/qemu/writes/write_log.h"
+
+namespace ferry::qemu::enrolled {
+
+// Keeps an enrolled VM's dirty bits, by the rules of `sweeps` in guest.proto.
+//
+// Until a Track protects pages, every page counts as written, and the agent goes by digests. So
+// QEMU's log runs only at the end of a move. A log that breaks is replaced by another, whose first
+// pass lists every page.
+//
+// Promise 2: bits are set only while a Track or a Stop is obeyed, so never between the agent's
+// comparison of a page and its clearing of that bit. A Stop with no finished log sets them all.
+class Tracking {
+ public:
+  // What a log needs of its driver.
+  struct Source {
+    const BlockPlaces& places;
+    std::function<Result<>()> check_fit;  // the VM runs and could move, and its storage answers
+  };
+
+  Tracking(const guest::Identity& identity, Domain& domain, Qmp& monitor, Notes& notes,
+           DiskCovers& covers);
+
+  Result<> obey(const wire::GuestCommand::Track& command, const Source& source);
+  void turn_off();
+  // An agent that asks for an offer begins again with digests.
+  void begin_move();
+  void tell(wire::GuestStatus& status) const;
+
+  // The steps of a Stop. The first says whether there is a log to stop the VM by. If finish()
+  // fails, that log is gone.
+  bool hurry();
+  Result<WriteLog::Ending> finish();
+  void collect_writes() { collect({0, pages_}); }
+
+  void end_log();
+  // Whether QEMU may have given the disks up at the end of a log.
+  bool may_lack_disks();
+
+  // Both are for a VM that is in no handover. tidy() leaves QEMU as it was before its last log, and
+  // is due again if it fails.
+  bool is_tidying_due() const;
+  Result<> tidy();
+
+ private:
+  std::string why_no_log() const;
+  void count_failure(const std::string& why);
+  void collect(migration::PageRange range);
+  Result<bool> catch_up(const Source& source);
+  Result<> start_log(const Source& source);
+  Result<libvirt::Handle> await_idle_domain();
+  Result<> take_disks_back(const libvirt::Handle& domain);
+
+  Domain& domain_;
+  Qmp& monitor_;
+  Notes& notes_;
+  DiskCovers& covers_;
+  SettingsLoan loan_;
+  const uint64_t pages_;
+
+  std::optional<memory::PageLog> page_log_;  // while the agent wants the bits kept
+  bool has_protected_ = false;               // a Track of this move has asked for that
+  std::unique_ptr<WriteLog> log_;
+  bool is_behind_ = false;              // the latest Track has to be repeated
+  std::optional<Time> hindered_since_;  // since then, each Track has found no working log
+  Time tidy_at_;
+
+  // Of the logs that failed through no act of the VM's owner, each soon after the one before.
+  struct {
+    uint32_t count = 0;
+    Time forgotten_at;
+    std::string latest;
+  } failures_;
+};
+
+}  // namespace ferry::qemu::enrolled

@@ -1,0 +1,117 @@
+#include "programs/qemu/writes/write_log.h"
+
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <thread>
+
+#include "programs/qemu/writes/testing_qemu.h"
+#include "programs/qemu/writes/testing_stream.h"
+
+namespace ferry::qemu {
+namespace {
+
+using page_stream::TestingStream;
+using testing::HasSubstr;
+
+// A VM of three pages.
+class WriteLogTest : public testing::Test {
+ protected:
+  WriteLogTest() {
+    std::array<char, 8> return_path{};
+    EXPECT_EQ(::recv(qemu.stream.get(), return_path.data(), 8, MSG_WAITALL), 8);
+    EXPECT_TRUE(send(stream.begin({{"ram", 3 * kPageBytes}})));
+    count(1, 0, 3);
+  }
+
+  bool send(TestingStream& more) const {
+    const std::string text = more.take();
+    return ::send(qemu.stream.get(), text.data(), text.size(), MSG_NOSIGNAL) == std::ssize(text);
+  }
+  void count(int looks, int sent, uint64_t left) {
+    qemu.migration["ram"] = {
+        {"dirty-sync-count", looks}, {"normal", sent}, {"remaining", left * kPageBytes}};
+  }
+  void list_all() {
+    ASSERT_TRUE(send(stream.list({{"ram", 0}, {"", 1}, {"", 2}})));
+    while (!log->has_listed_all()) std::this_thread::yield();
+    count(1, 3, 0);
+  }
+  void end(const std::vector<TestingStream::Page>& pages, const char* status = "completed") {
+    ASSERT_TRUE(send(stream.end(pages, "devices")));
+    qemu.migration["status"] = status;
+  }
+  // The stream ends only once QEMU has been asked to stop the VM.
+  Result<WriteLog::Ending> finish() {
+    qemu.on_stop = [this] { qemu.stream = Fd(); };
+    return log->finish(1min);
+  }
+  uint64_t take() const {
+    uint64_t dirty = 0;
+    log->take({0, 3}, {&dirty, 1});
+    return dirty;
+  }
+
+  TestingQemu qemu;
+  TestingStream stream;
+  std::unique_ptr<WriteLog> log =
+      WriteLog::start(qemu.monitor, LogKind::kAcknowledged, {{"ram", {0, 3}}}).value();
+};
+
+TEST_F(WriteLogTest, CatchesUpOnlyAfterItsFirstPassAndANewLookAndWhatThatFound) {
+  count(9, 0, 0);
+  EXPECT_EQ(log->catch_up(5ms), false);
+  list_all();
+  EXPECT_EQ(take(), 7);
+  EXPECT_EQ(log->catch_up(5ms), false);
+  count(2, 4, 0);
+  EXPECT_EQ(log->catch_up(5ms), false);
+  ASSERT_TRUE(send(stream.list({{"", 1}})));
+  EXPECT_EQ(log->catch_up(1min), true);
+  EXPECT_EQ(take(), 2);
+}
+
+TEST_F(WriteLogTest, CatchesUpWithAGuestThatAlwaysLeavesManyPages) {
+  list_all();
+  EXPECT_EQ(log->catch_up(0s), false);
+  count(2, 3, 1000);
+  EXPECT_EQ(log->catch_up(5ms), false);
+  ASSERT_TRUE(send(stream.list(std::vector<TestingStream::Page>(1000))));
+  count(3, 1003, 2000);
+  EXPECT_EQ(log->catch_up(1min), true);
+}
+
+TEST_F(WriteLogTest, EndsWithTheLastPagesAndTheDevices) {
+  list_all();
+  take();
+  end({{"", 2}});
+  EXPECT_THAT(finish().value().devices, testing::EndsWith("devices"));
+  EXPECT_EQ(take(), 4);
+}
+
+TEST_F(WriteLogTest, DoesNotTrustAStreamThatQemuCallsFailed) {
+  list_all();
+  end({}, "failed");
+  EXPECT_THAT(finish().error(), HasSubstr("can't save"));
+}
+
+TEST_F(WriteLogTest, DoesNotTrustAStreamThatNeverListedSomePage) {
+  end({{"ram", 0}, {"", 2}});
+  EXPECT_THAT(finish().error(), HasSubstr("left pages out"));
+}
+
+TEST_F(WriteLogTest, GivesTheLastListUpAtItsDeadlineAndMakesQemuFail) {
+  list_all();
+  EXPECT_THAT(log->finish(1ms).error(), HasSubstr("too long"));
+  while (send(stream.list({}))) std::this_thread::yield();
+}
+
+TEST_F(WriteLogTest, MakesQemuFailAtOnceIfItCannotReadTheStream) {
+  ASSERT_TRUE(send(stream.open(9, "vfio", 1)));
+  EXPECT_THAT(log->catch_up(1min).error(), HasSubstr("vfio"));
+  while (send(stream.list({}))) std::this_thread::yield();
+  EXPECT_NE(errno, ETIMEDOUT);
+}
+
+}  // namespace
+}  // namespace ferry::qemu
