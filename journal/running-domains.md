@@ -58,6 +58,8 @@ A libvirtd that restarts in a handover takes the domain for transient. When QEMU
 It goes by the live domain's `persistent_state`, which can't be changed. So a domain that was started without it is refused, and comes under Ferry by a migration or a restart.
 
 ## Hybrid mode was not built
+It [came later](first-move.md), by a way that is not among these.
+
 Tracking writes needs a userfaultfd that QEMU itself has made. The prototype borrowed its main thread for that, and a crash at that moment could have ended the VM.
 Digests need no tracking, but then nothing bounds what changed since the last sweep. All of the memory must be compared in the stop, which grows with the VM, or after the commit, while the destination's copies stay unusable.
 The second is a change to the protocol, for one move in a VM's life.

@@ -85,12 +85,12 @@ def _bring_under_ferry(rig, guest):
 
 
 def enrol(rig):
-    """If both hosts have been qualified, the second move is in hybrid mode."""
+    """The first move is in hybrid mode on any host, and the second if both have been qualified."""
     guest = _guest(rig)
     guest.serve()
     _bring_under_ferry(rig, guest)
     way_back = "hybrid" if rig.is_qualified() else "postcopy"
-    for source, destination, mode in ("h1", "h2", "postcopy"), ("h2", "h1", way_back):
+    for source, destination, mode in ("h1", "h2", "hybrid"), ("h2", "h1", way_back):
         guest.evacuate_through_a_cut(source, destination, mode)
         guest.check()
         guest.check_host(destination)
