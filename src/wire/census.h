@@ -20,7 +20,7 @@ constexpr const char* kOutsideFerry =
 bool is_enrolled(const GuestCondition& condition);
 
 constexpr const char* kOnlyPostcopy =
-    "it was enrolled as it ran, and its agent or its ferry-qemu is too old to track its writes";
+    "it was enrolled as it ran, so its writes can't be tracked until it has moved once";
 
 // In place of a new guest's XML, this enrols the running domain of its name. With `owners_stay`,
 // the operator vouches that libvirt will leave the owners of its disks alone.

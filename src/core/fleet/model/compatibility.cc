@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/fleet/model/own_mode.h"
 #include "wire/census.h"
 #include "wire/machine.h"
 #include "wire/nesting.h"

@@ -44,10 +44,6 @@ class HostKinds {
   bool all_run_models_ = true;
 };
 
-// Nothing if its host decides whether it can move in hybrid mode. Otherwise why it can't, or empty
-// if it can on any host.
-std::optional<std::string> own_no_hybrid(const wire::GuestCondition& condition,
-                                         const wire::VmSpec& spec);
 // Why the host can't see every write of this guest, as a hybrid move must; empty if it can.
 std::string why_not_hybrid(const wire::Report& host, const wire::VmSpec& spec);
 

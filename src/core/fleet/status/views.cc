@@ -4,8 +4,8 @@
 
 #include "core/fleet/jobs/blocked_hosts.h"
 #include "core/fleet/jobs/jobs.h"
-#include "core/fleet/model/compatibility.h"
 #include "core/fleet/model/namesakes.h"
+#include "core/fleet/model/own_mode.h"
 #include "core/fleet/status/concerns.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/reconciler.h"
