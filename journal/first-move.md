@@ -43,10 +43,18 @@ Three more were found while this was built:
 
 **What is left.** A `ferry-qemu` that is frozen keeps the settings until it wakes or dies. A `virsh migrate` that begins in the milliseconds in which a log starts may get the log's settings.
 QEMU 7.2 can't forget its mapping of bitmaps, so it is left with an empty one. The disks' covers stay until a `ferry-qemu` runs again.
-An agent of 0.4 makes a blank page log. So if a host is downgraded just after a hybrid commit, and that VM's `ferry-qemu` dies too, stale copies may be taken for good. That is argued, and was not tried.
 
 **A review tried these, once each, and no VM was harmed.** The agent, the agent with `ferry-qemu`, and libvirtd were each killed at the stop and at the hold. libvirtd was killed as QEMU 7.2's ballast was lifted, and both of Ferry's processes after a split.
 While the log ran, under both kinds of log, QEMU refused a hot-plug, a snapshot, a `save` and a live `dump`, and a `reset` aborted the move. A `save` also ends the log.
+
+## Going back to 0.4
+An agent of 0.4 that finds no `ferry-qemu` makes a blank page log. After a hybrid commit it would then call stale copies good, if the destination has yet to get the list of good ones.
+So it takes a downgrade in that moment, or in a cut that begins then, and the death of `ferry-qemu` between the two agents. That is argued, was not tried, and is still open.
+
+| cure | why it was not taken |
+| --- | --- |
+| take the dirty pages out of the control block's `copied` at the commit | A provisional fetch may be served after the commit. It takes a page outside `copied` for one of which the destination has no copy, and clears its bit. The protocol would have to change first. |
+| give the control block a format that 0.4 refuses | Every downgrade in a split would then lose the VM, even with a living `ferry-qemu`. |
 
 ## Against `virsh migrate`
 Linux with Redis, 384 MiB, 200 Mbit/s, QEMU 10 under emulation. The two ways ran side by side, on a machine with about five runnable threads for each core.
