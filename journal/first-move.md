@@ -46,6 +46,7 @@ QEMU 7.2 can't forget its mapping of bitmaps, so it is left with an empty one. T
 
 **A review tried these, once each, and no VM was harmed.** The agent, the agent with `ferry-qemu`, and libvirtd were each killed at the stop and at the hold. libvirtd was killed as QEMU 7.2's ballast was lifted, and both of Ferry's processes after a split.
 While the log ran, under both kinds of log, QEMU refused a hot-plug, a snapshot, a `save` and a live `dump`, and a `reset` aborted the move. A `save` also ends the log.
+After a `virsh dump` that succeeded, QEMU's settings were not as before. Only `max-bandwidth` differed, which libvirt itself lifts: it does so too for a VM that has never had a log.
 
 ## Going back to 0.4
 An agent of 0.4 that finds no `ferry-qemu` makes a blank page log. After a hybrid commit it would then call stale copies good, if the destination has yet to get the list of good ones.

@@ -182,6 +182,7 @@ TEST_F(RealVms, UnderKvmOnlyOneThatIsKnownToRunNoVmsMovesInHybridMode) {
 
 // An older agent or ferry-qemu says nothing of QEMU's log, as for "silent".
 TEST_F(RealVms, OneThatWasEnrolledAsItRanDecidesItsOwnModeOnAnyHost) {
+  offer("r0h1");
   offer("r0h0").set_no_hybrid("its kernel is too old");
   rig.run(1s);
   const auto condition = [&](const char* name) {
