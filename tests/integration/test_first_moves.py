@@ -132,12 +132,12 @@ def test_it_arrives_byte_for_byte(form):
     memory = os.open(f"/proc/{own_qemu(vm)}/mem", os.O_RDONLY)
     address = int(monitor(vm, "gpa2hva 0").split()[-1], 16)
 
-    def hold_the_list_up():
-        scene.ask("migrate-set-parameters", **{"max-bandwidth": 10})
-        until(lambda: scene.ask("query-migrate")["ram"]["remaining"] > 1 << 20, "a backlog")
+    def set_the_lists_link(state):
+        with bed.a.on_its_network():
+            system.run("ip", "link", "set", "lo", state)
 
     if form == "late_list":
-        scene.before(STOPS, do=hold_the_list_up)
+        scene.before(STOPS, do=lambda: set_the_lists_link("down"))
     move = bed.move(vm, **(WHOLE if form in ("whole", "put_off") else SPLIT))
     if form == "put_off":
         bed.reach("residue")
@@ -148,6 +148,7 @@ def test_it_arrives_byte_for_byte(form):
         bed.heal(cut)
     bed.release("residue")
     bed.reach("handover")
+    set_the_lists_link("up")
     stopped = os.pread(memory, MIB << 20, address)
     if form == "forgotten_bits":
         crash_process(bed, vm, with_agent=True)
