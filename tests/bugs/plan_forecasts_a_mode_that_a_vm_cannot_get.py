@@ -23,10 +23,8 @@ def check():
     inventory = json.loads(said.text) | {"evacuate": [a.name]}
 
     def planned(**more):
-        forecast = json.loads(
-            rack.ferry(f"plan {rack.file(json.dumps(inventory | more))} --json").text
-        )
-        return forecast["stall_s"]
+        text = rack.ferry(f"plan {rack.file(json.dumps(inventory | more))} -o json").text
+        return json.loads(text[text.index("{") :])["stall_s"]  # after any lines of progress
 
     by_default, by_postcopy = planned(), planned(mode="postcopy")
     dry_run = rack.must(
