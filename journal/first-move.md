@@ -48,6 +48,9 @@ QEMU 7.2 can't forget its mapping of bitmaps, so it is left with an empty one. T
 While the log ran, under both kinds of log, QEMU refused a hot-plug, a snapshot, a `save` and a live `dump`, and a `reset` aborted the move. A `save` also ends the log.
 After a `virsh dump` that succeeded, QEMU's settings were not as before. Only `max-bandwidth` differed, which libvirt itself lifts: it does so too for a VM that has never had a log.
 
+**The first scene for a late list was wrong.** It lowered `max-bandwidth` and waited for a backlog of 1 MiB. Once in three runs, on a very busy machine, the list came in time all the same, and the VM arrived whole.
+The likely cause, which was not shown, is that QEMU sends a whole buffer in each tick at any limit. The scene now takes the list's link down just before the stop, and asserts what it did before.
+
 ## Going back to 0.4
 An agent of 0.4 that finds no `ferry-qemu` makes a blank page log. After a hybrid commit it would then call stale copies good, if the destination has yet to get the list of good ones.
 So it takes a downgrade in that moment, or in a cut that begins then, and the death of `ferry-qemu` between the two agents. That is argued, was not tried, and is still open.
