@@ -155,6 +155,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [qemu-baseline](qemu-baseline.md) | QEMU 7.2's post-copy, by link speed, access pattern, TLS and length of cut |
 | [stock-hosts](stock-hosts.md) | what Debian 12 and 13 needed, as they ship, to run and move a KVM guest |
 | [fresh-debian](fresh-debian.md) | 0.2 on a bare Debian 12 with two cores, and its package under systemd |
+| [unfinished-for-0.5](unfinished-for-0.5.md) | the patches that are written and not merged, and open leads |
 | [retiring-0.3](retiring-0.3.md) | what went with that release, how peers announce features, and how old data is tested |
 | [changes-of-0.3](changes-of-0.3.md) | every change of that release, with each new field |
 | [drafts-of-0.3](drafts-of-0.3.md) | the commits that the journal names, but that are not in this history |

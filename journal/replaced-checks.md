@@ -594,18 +594,6 @@ So no test reaches the line of `try_fences` that passes over a leader without th
 ## A crawl after a hybrid move's handover
 `tests/lab/check/crawl.py` passed any stretch that ended after a hybrid move's handover, since the logged count left out pages that arrive again.
 It now judges each stretch that begins after the handover, by the new count `pages_installed`. Every other stretch is judged as before, with the same limits.
-The one stretch that spans the handover is still not judged. This has had no independent check yet.
-
-## A saved VM's restore needs an enrolment again
-The fix that let a host restore a saved VM by itself broke P97, and [was taken back](bugs/libvirt-saved-vm-cannot-be-restored.md) before any release. P97 has the words that it had in 0.4.
-
-| the check | what changed |
-| --- | --- |
-| `saved_vm_cannot_be_restored` | it demands the same, and is an expected failure |
-| its `file`, `reboot` and `enrolled` | they demanded that restore, and went with it. `twin`, `twin file` and `twin enrolled` demand that no second copy runs, and `deleted` that the memory outlasts a refusal |
-## Blocked vCPUs in the dashboard's night
-`web/test/night.test.ts` demanded two blocked vCPUs behind its cut, which [is true only if the cut comes before half of the memory has arrived](bugs/suite-night-counts-a-vcpu-that-runs.md).
-It now demands exactly one for each half that lacks a page, and at least one. So it demands two in every run that it could pass before. Its timing and workload are the same. This has had no independent check yet.
 The one stretch that spans the handover is still not judged.
 
 **Independent check: it is stricter, and failed no sound run.** A stretch that was judged before is judged by the same count and limits, and one that was exempt is now judged or still exempt.
@@ -614,3 +602,24 @@ The one stretch that spans the handover is still not judged.
 - In `foul-weather`, the stretches after a handover had 10 times the least rate or more.
 - By the code, two sound runs could fail, and neither was seen. A split guest may receive only zeros for 10 s, which `flowing` logs and does not count.
   And a destination that restarts after the handover logs `progress` again, which makes an earlier stretch of later passes count. That was so before the change.
+
+## A saved VM's restore needs an enrolment again
+The fix that let a host restore a saved VM by itself broke P97, and [was taken back](bugs/libvirt-saved-vm-cannot-be-restored.md) before any release. P97 has the words that it had in 0.4.
+
+| the check | what changed |
+| --- | --- |
+| `saved_vm_cannot_be_restored` | it demands the same, and is an expected failure |
+| its `file`, `reboot` and `enrolled` | they demanded that restore, and went with it. `twin`, `twin file` and `twin enrolled` demand that no second copy runs, and `deleted` that the memory outlasts a refusal |
+
+**Independent check, by reading:** no case of a release changed, since all of these were new with that fix. The main form still demands the restore, and its failure is a known issue.
+
+## Blocked vCPUs in the dashboard's night
+`web/test/night.test.ts` demanded two blocked vCPUs behind its cut, which [is true only if the cut comes before half of the memory has arrived](bugs/suite-night-counts-a-vcpu-that-runs.md).
+It now demands exactly one for each half that lacks a page, and at least one. So it demands two in every run that it could pass before. Its timing and workload are the same.
+
+**Independent check, by reading: as strict.** The count must still equal an exact number, which is two whenever both vCPUs can be blocked.
+
+## A late last list in a first move
+The form `late_list` of `test_it_arrives_byte_for_byte` slowed QEMU's log, and in one run of three the list came in time all the same. It now takes down the link that carries the list.
+
+**Independent check, by reading: as strict.** Only the way of setting the scene changed, and no assertion or limit.

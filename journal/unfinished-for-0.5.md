@@ -1,0 +1,45 @@
+# What is written for 0.5, and not merged
+
+*2027-01-10.* Each patch in [experiments/unfinished](experiments/unfinished) is a series for `git am`, with its own tests, documents and journal.
+The large ones apply to 9183599d one at a time, and overlap in a few files. **None of those has been compiled or run,** so whatever they call fixed is unproven.
+Each has its changes to schemas in its first or second commit. Merge those together, since each such change rebuilds everything.
+
+| patch | what it has | what it lacks, or needs first |
+| --- | --- | --- |
+| [participants-and-started-log](experiments/unfinished/participants-and-started-log.patch) | one list of a handover's participants for both drivers; QEMU's own log for VMs that Ferry started | Its second commit can go alone, and before real disks. Its fifth needs its seventh. It makes the code longer, where we expected shorter |
+| [readiness-and-unmovable](experiments/unfinished/readiness-and-unmovable.patch) | a VM that can't move holds up only its host; `ferry readiness`; overcommitted hosts; more names; QEMU's namespace | It narrows one safeguard of a roll, for VMs with local disks. That needs a review |
+| [time-of-a-job](experiments/unfinished/time-of-a-job.patch) | where a job's time went, in the API, the command and the dashboard | Each move's end writes two more records, so time the control plane |
+| [prepared-move-outlasts-an-election](experiments/unfinished/prepared-move-outlasts-an-election.patch) | as it says, on top of the row above | the simulator, and a review of one narrowed test |
+| [handover-rule-and-turns](experiments/unfinished/handover-rule-and-turns.patch) | one rule for when to hand over; turns for heavy writers; further destinations; an owner's limits; fitted guests | It shares its first commit with `time-of-a-job`. See below |
+| [local-disks](experiments/unfinished/local-disks.patch) | the Spin model, the copy, pools and marks, the model guest's disk, and the planner's part | everything for real VMs; RAM is reserved during the first round |
+| [release-and-nova](experiments/unfinished/release-and-nova.patch) | `ferry release`; a saved VM's restore on its leader's word; anti-affinity and vCPUs; the driver for Nova | Its first commit builds only with its second. Its scenes are not in CI |
+| [snapshot-and-bitmap-races](experiments/unfinished/snapshot-and-bitmap-races.patch) | two small fixes for real VMs | Each passed twice, and needs ten runs |
+| [simulated-not-yet](experiments/unfinished/simulated-not-yet.patch) | simulated guests that answer `Track` with "not yet" | never built |
+| [one-queue](experiments/unfinished/one-queue.patch) | one queue for the suite, by measured cost | a draft with one test |
+
+## The first rule for the handover
+It was built and measured, with three new seeds for each case, on an overloaded machine.
+
+| case | lost before, s | with the rule | goal | the job before and after, s |
+| --- | --- | --- | --- | --- |
+| a slow uplink for 25 s | 12 to 15 | 0.05 to 0.06 | 0.1 | 29, 37 |
+| four writers share an uplink | 5 to 5.7 | 0.03 to 0.08 | 0.1 | 27, 46 |
+| a flapping switch | 9 to 11 | 0.8 to 1.2 | 2 | 62, 82 |
+| k = 0.75 | 0.5 to 0.7 | 0.16 to 0.18 | 0.1 | 15, 24 |
+| k = 2 | 4.2 | 3.8 to 4.1 | 3.4 | 12, 34 to 43 |
+| a writer at 10 ms; at 50 ms | 0.2; 1.3 | 0.09 to 0.21; 0.38 to 0.66 | 0.06; 0.3 | 14, 14 to 22; 26, 20 |
+
+An independent check kept it out. A patient move made its job look stuck, since no report counted pages that were sent again. A seed of the simulator showed minutes of needless passes.
+At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between passes, and one changed test was weaker. The patch above is the second try.
+
+## Leads
+- Under KVM, the log of a first move has had only two exact copies checked, against 305 under QEMU 10's emulator. Three more checks broke off at a time limit, which has since been raised. `./dev stock` has not run with it.
+- When hosts' speeds vary in spells, 2 or 3 rolls of 6 under fake time halt as "much slower than before", on sound firmware. A source at a twentieth of its speed once had a sound host blamed. 3ba5b251 does the first too.
+- By reading, an enrolled VM's `ferry-qemu` hangs if tracking is turned off while its QEMU is frozen. The first patch has a fix.
+- Since long round trips are left to TCP, a lone move beside tenants that come and go in a deep queue took 4.2 times its share, where it took 1.8. A split guest lost 28 s after such tenants left, where it lost 24. Each is one run.
+- `test_one_lane_hangs_one_way_and_only_one_side_notices` takes the first urgent lane, which is dead if a dial was replaced. It failed so once, at a load of about 200.
+- There is no archive of a whole fleet of 0.2 among the fixtures, but only that release's store.
+
+## What held the work up
+A cold build takes an hour of CPU, and eight lines of work shared 32 cores, at a load of 130 to 580. With `sched_autogroup`, `nice` does nothing between commands, and a whole build gets the share of one lab process.
+So builds got under a core each, and several changes were first built whole only after they were merged. Raise a build's share in `/proc/PID/autogroup`, and merge changes to schemas first and together.
