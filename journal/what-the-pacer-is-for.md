@@ -48,3 +48,6 @@ TCP's gains are under a tenth of the main job's CPU, a tenth of the time on 4 Gb
 
 **Not known.** No real machines were used. There the pacer has had 0.3 of plain TCP's rate while cores were stolen, which the lab's stolen cores don't imitate. If TCP within the link cures that, it should be kept, since it cost the main job nothing that we could see.
 The patch does not yet yield for a split guest that another host is sending to the same destination.
+
+## On real machines
+*2027-01-10.* **The question,** written before the run: why does a move reach only 0.3 of plain TCP where a hypervisor steals cores, and does pre-copy under the kernel's TCP mend it? One machine can't say, since the lab's stolen cores don't imitate it.

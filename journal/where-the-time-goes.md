@@ -70,3 +70,6 @@ That counts a paused move apart from a sending one, and takes an emptying host's
 | the median move's rate over its link's | 0.76 | 0.34 |
 
 The last row is far too low, probably because of the other work, so the ratio of 7.9 is no baseline.
+
+## The second table, after wider rolls and batched writes
+*2027-01-10.* **The question,** written before the runs: where does the main job's time go now, at full size and with its guests created through the API? 32 cores hold neither 6,000 agents nor 653 GiB.
