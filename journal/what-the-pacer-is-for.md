@@ -46,8 +46,42 @@ TCP's gains are under a tenth of the main job's CPU, a tenth of the time on 4 Gb
 - *That the pace holds back a move on 100 Gbit/s.* With no pace at all, the job and its CPU were the same on this processor. So a timetable of bursts would gain little here by itself.
 - *That large fetches would take the main job's CPU to 0.6 of what it was.* They took it to between 0.92 and 0.98.
 
-**Not known.** No real machines were used. There the pacer has had 0.3 of plain TCP's rate while cores were stolen, which the lab's stolen cores don't imitate. If TCP within the link cures that, it should be kept, since it cost the main job nothing that we could see.
+**Not known then.** No real machines were used until [the trial below](#on-real-machines). There the pacer has had 0.3 of plain TCP's rate while cores were stolen, which the lab's stolen cores don't imitate. If TCP within the link cures that, it should be kept, since it cost the main job nothing that we could see.
 The patch does not yet yield for a split guest that another host is sending to the same destination.
 
 ## On real machines
 *2027-01-10.* **The question,** written before the run: why does a move reach only 0.3 of plain TCP where a hypervisor steals cores, and does pre-copy under the kernel's TCP mend it? One machine can't say, since the lab's stolen cores don't imitate it.
+
+**The method.** Four of eight machines were emptied onto the other four, each of three guests of 1 GiB, in hybrid mode with whole handovers. The four designs ran three times in turn, after one run to warm the machines.
+The machines were VMs of 8 cores, joined by tunnels with packets of 60,000 bytes and a least round trip of 1.3 ms. Their speeds differ and vary. Up to 35% of an end's cores were stolen during a pair's moves, and we could not choose when.
+Plain TCP ran for 4 s after each job, on 16 streams of BBR for each source, so it may have met other theft. `ss -ti` and the agents' threads were sampled twice a second.
+
+| | the pacer | a roomy pacer | TCP within the link | plain TCP |
+| --- | --- | --- | --- | --- |
+| the job, s | 34.5, 38.8, 38.9 | 35.4, 33.5, 29.6 | 47.5, 47.7, 49.3 | 36.4, 43.8, 49.8 |
+| a pair's rate over plain TCP's, with under 15% stolen: median (pairs) | 0.84 (10) | 0.88 (10) | 0.54 (19) | 0.58 (16) |
+| with 15% or more | 0.66 (8) | 0.53 (5) | 0.58 (2) | 0.55 (3) |
+| the worst pair | 0.26 | 0.39 | 0.48 | 0.47 |
+| lost time, ms: mean, worst | 11.7, 43 | 11.6, 67 | 9.4, 23 | 11.4, 44 |
+| blackout, ms: mean, worst | 10.9, 43 | 10.7, 65 | 8.6, 23 | 10.0, 41 |
+| CPU s a GiB, with reserving | 4.1, 4.4, 4.8 | 5.5, 3.9, 3.9 | 3.1, 3.2, 3.4 | 3.1, 3.6, 3.6 |
+| lanes in use, median | 4 | 4 | 1 | 1 |
+| with 15% stolen at the source, a lane had bytes queued and room in TCP's window | 75% | 72% | 53% | 45% |
+| had bytes queued, and that window was full | 8% | 19% | 44% | 54% |
+| had nothing queued | 17% | 9% | 4% | 2% |
+
+All 13 runs kept the promises, and every move was whole. One run of the roomy pacer had a false pause.
+
+**The patch does not mend it.** It never fell as low as the pacer, but it reached only 0.55 where 0.8 was wanted, and its jobs took about a quarter longer. Two things hold a move back here.
+
+1. **One flow gets about half of what these paths carry.** A separate test, with no Ferry, ran twice for 3 s on each pair. On the three slower pairs the medians were 605 Mbit/s for one stream of Reno, 1,200 for four, and 1,040 for 16 of BBR.
+   The patch sees its own queue and keeps to one lane, so it gets exactly one stream's rate: 450 to 660 Mbit/s on those pairs. We don't know what in the network limits a flow.
+2. **The pacer slows down when cores are stolen, and TCP hardly does.** One pair carried 859 Mbit/s under the pacer with 2% stolen, and 516 and 557 with 28 and 29%. Under TCP another carried about 610 with up to 6% stolen, and about 580 with 14 to 19%.
+   In a traced move on a source that lost 20 to 50% of its cores, the four lanes' pace swung between 0.3 and 2.0 Gbit/s in all, from one second to the next. Their sockets mostly held unsent bytes, and TCP's window had room. Round trips were 3 to 23 ms.
+   No thread of the agent used over 6% of a core, or waited over 2% for one. So the pace is the limit, and neither the processor nor, for the most part, the window of fetches.
+   The likely cause is that a stalled machine lengthens the round trip, which the pacer takes for a queue of its own making. Its decisions were not logged, so that is an inference. Each move also took about 3 s to reach its pace.
+
+**Wrong guesses.** *That the pacer uses a single lane on a slow machine:* it used four. *That the small window is the cause:* eight times as much room did not help where cores were stolen, though its jobs were an eighth shorter.
+
+**The choice.** The pacer stays, and the patch is not taken as it is. The design to try next is pre-copy under TCP **on four lanes**. Four plain streams of Reno were 1.15 times as fast as the yardstick, TCP lost little to theft, and it cost no lost time.
+That design has not been run. It takes four flows' share beside tenants, which is why the patch kept to one lane, so it must be measured there too.
