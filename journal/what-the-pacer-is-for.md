@@ -83,5 +83,7 @@ All 13 runs kept the promises, and every move was whole. One run of the roomy pa
 
 **Wrong guesses.** *That the pacer uses a single lane on a slow machine:* it used four. *That the small window is the cause:* eight times as much room did not help where cores were stolen, though its jobs were an eighth shorter.
 
-**The choice.** The pacer stays, and the patch is not taken as it is. The design to try next is pre-copy under TCP **on four lanes**. Four plain streams of Reno were 1.15 times as fast as the yardstick, TCP lost little to theft, and it cost no lost time.
+Only two pairs under TCP had over 20% stolen, and none had the 60% that makes [the tails at full size](where-the-time-goes.md#what-now-stands-in-the-way), where the pacer's hosts had 0.13 and 0.22 of plain TCP's rate. There even one lane of TCP may be the quicker.
+
+**The choice.** The pacer stays for now, and the patch is not taken as it is. The design to try next is pre-copy under TCP **on four lanes**. Four plain streams of Reno were 1.15 times as fast as the yardstick, TCP lost little to theft, and it cost no lost time.
 That design has not been run. It takes four flows' share beside tenants, which is why the patch kept to one lane, so it must be measured there too.

@@ -73,3 +73,90 @@ The last row is far too low, probably because of the other work, so the ratio of
 
 ## The second table, after wider rolls and batched writes
 *2027-01-10.* **The question,** written before the runs: where does the main job's time go now, at full size and with its guests created through the API? 32 cores hold neither 6,000 agents nor 653 GiB.
+
+**Neither job got shorter, and `real-bytes` failed.** Each ran once, on 60 machines of 8 cores and four for control, joined by tunnels. A model that had not written the code made the runs.
+Three machines were cut off from 50 to 75 s, and the first cell's leader lost power at 100 s and stayed off. These were other machines than in the first table, and more of their cores were stolen. Single runs can't tell a small gain from that.
+
+| counted as in the first table | `real-bytes`: 3ba5b251 | now | `full-count`: 3ba5b251 | now | goal |
+| --- | --- | --- | --- | --- | --- |
+| the job, s | not ended at 540 | not ended at 540; done at 587 | 198 | **247** | twice the limit; 99 |
+| hosts were empty: half, 90%, last | 280, 495, 584 | 259, 444, 581 | 78, 120, 190 | 79, 120, 239 | |
+| the tail's share | 15% | 24% | 37% | **50%** | 15% in `full-count` |
+| moves aborted | 11% | 5.6% | 0.8% | 1.0% | 2% |
+| moves for each guest | 1.17 | 1.17 | 1.11 | 1.12 | no more |
+| lost time, s: mean, worst | 0.028, 4.0 | 0.030, 2.8 | 0.073, 0.83 | 0.078, 2.2 | no more |
+| cores stolen, up to the 90% | 16% | 19% | 14% | 21% | |
+| creating the guests through the API | | 7 s | gave up | **181 s** | |
+
+Lost time in `full-count` is mostly the guests' own gaps between accesses.
+Its 240 clients created 221 guests a second, and about 320 while all of them still had work. The median call took 0.66 s, and the slowest 4.1. Another 338 calls got a 503, mostly "busy", and were repeated.
+
+This is what `./dev lab time` printed, in its first use on real machines. It takes the 30th of 60 hosts for "half", where the table above takes the 31st.
+
+| | `real-bytes` | `full-count` |
+| --- | --- | --- |
+| the job, s | 540.0, and not ended | 246.6 |
+| the limit, s | 87.5: 652.5 GiB at 68 Gbit/s, with up to 27 hosts sending, and a patch | 47.7: 775.0 GiB at 156 Gbit/s, with up to 2609 hosts sending, and a patch |
+| the job over the limit | 6.17 | 5.17 |
+| the same, with the longest outage of 24 s | 4.83 | 3.43 |
+| hosts had begun to empty: half, 90%, last, s | 109.5, 307.0, 366.6 | 65.0, 97.2, 120.2 |
+| were empty | 246.8, 439.8, 580.7 | 78.7, 120.2, 238.7 |
+| were back | 252.6, 445.0, 586.3 | 85.5, 127.6, 245.0 |
+| the tail, from 90% empty to the last | 140.9 s, 24% | 118.5 s, 50% |
+| moves for each guest; aborted | 1.17; 44 of 782 | 1.12; 436 of 45105 |
+| one move, s: median, slowest 1% | 10.29, 96.51 | 0.99, 19.62 |
+| its Mbit/s while it copies: median, slowest 10% | 1342, 456 | 431, 52 |
+| a guest's lost time, s: mean, worst | 0.030, 2.778 | 0.078, 2.211 |
+| moves copying at once, mean | 13.2 | 172.2 |
+| up to the 90%, hosts emptying at once | 15.1 | 744.6 |
+| they were | 84% sending; 1% sending for a move that was aborted; 12% with a move prepared, and not released; 3% with no move ordered | 44% sending; 1% paused by a fault; 30% with a move prepared, and not released; 8% waiting for a destination to reserve; 17% with no move ordered |
+| their machines' cores | 4% computing; 11% kernel; 19% stolen; 67% idle | 13% computing; 25% kernel; 21% stolen; 40% idle |
+
+| last hosts | began, s | empty, s | GiB | aborted | Mbit/s | stolen | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `real-bytes`: r5h0 | 315.2 | 580.7 | 15.05 | 0 of 13 | 487 | 58% | a late start: 191.0 s |
+| r2h0 | 244.2 | 575.2 | 15.05 | 0 of 13 | 391 | 60% | slower moves: 213.8 s |
+| r7h0 | 350.5 | 484.1 | 15.05 | 0 of 13 | 975 | 39% | a late start: 226.2 s |
+| r9h0 | 366.6 | 465.9 | 15.05 | 0 of 13 | 1312 | 14% | a late start: 242.4 s |
+| r54h0 | 307.0 | 446.1 | 15.05 | 0 of 15 | 1034 | 20% | a late start: 182.8 s |
+| `full-count`: r182h9 | 93.8 | 238.7 | 0.14 | 0 of 7 | 251 | 58% | with no move ordered: 137.0 s |
+| r182h6 | 86.3 | 238.5 | 0.17 | 0 of 8 | 83 | 58% | with no move ordered: 130.9 s |
+| r182h8 | 92.0 | 238.2 | 0.16 | 1 of 9 | 65 | 58% | with no move ordered: 107.8 s |
+| r182h5 | 65.0 | 238.0 | 0.14 | 1 of 8 | 62 | 57% | with no move ordered: 131.9 s |
+| r182h19 | 95.2 | 238.0 | 0.15 | 0 of 8 | 56 | 59% | with no move ordered: 108.1 s |
+
+### The promises
+**`full-count` passed.** All five promises held over 44,669 moves, and all 40,000 guests were replayed. The slowest of 45 resumes took 0.91 s. It had three false pauses, as before.
+
+**`real-bytes` failed twice over.** The job had not ended at its limit of 540 s, and the checker called promise 2, on memory, broken. The other four held, and it had four false pauses, as before.
+625 guests were replayed and were right. Five were called "stranded: the guest has not started", and **their memory was never checked**. The records show a bug in the lab:
+
+| guest | its destination's share looked at it, s | its move then finished |
+| --- | --- | --- |
+| vm85 | 557.2 | 580.6 |
+| vm542 | 557.9 | 571.2 |
+| vm545 | 560.5 | 572.2 |
+| vm602 | 560.6 | 575.0 |
+| vm605 | 570.9 | 578.7 |
+
+At the time limit the job goes on. `ShareRunner.run` waits only until its own hosts are idle, measures plain TCP for 15 s, and then takes stock. These five moves reached their destinations within that time.
+The operator should stop the job at its limit, and every share should wait until the whole fleet is at rest. That is not yet mended, and the run was not repeated.
+
+### Why the last ones were last
+**In both runs the last hosts were on machines that lost about 60% of their cores,** and Ferry used a small part of what those could still send.
+
+- **`full-count`.** Every host had begun by 120 s, against 180 before. But 45 of the last 60 were on two machines. The worse one sent 208 Mbit/s during the tail, and 1,190 by plain TCP afterwards.
+  Its last rack had 13 to 15 hosts emptying, and only two moves leaving it at a time. Each of those took 3.1 s to copy, even for 6 MiB, against 0.24 s inside the rack. One that we read got 100 KB about every 60 ms.
+  An uplink of unknown speed may carry one more move than it has served at the rate of the rack's best move. We infer that this stayed at two because the best moves were inside the rack, which here means inside one machine.
+  So the rule takes a path that is slow for each move for one that is full, and never tries a third.
+- **`real-bytes`.** The last five were all among the fullest hosts, and began at 244 to 367 s, since heavy hosts wait. The last two sent 391 and 487 Mbit/s, and 1,820 and 3,810 by plain TCP afterwards. None of their moves was aborted, where the first table's last host lost 8 of 19.
+
+### What now stands in the way
+1. **A move is slow where cores are stolen.** In `real-bytes` the median move of over 400 MB had 1,960 Mbit/s with under 15% stolen at its worse end, 1,390 with 15 to 30%, and 680 beyond that. Each class had about a third of the moves.
+   [The trace](what-the-pacer-is-for.md#on-real-machines) points at the pacer. This makes both tails.
+2. **The roll of `real-bytes` did not widen.** It emptied 14 to 17 hosts at once, where the limit counts on 27. [The forecast](width-of-a-roll.md#emptying-more-hosts) had said so, as the free room lies on about 16 hosts.
+   The fleet sent about 15 Gbit/s, against 148 by plain TCP. Each source still sent about one move at a time, so it went at the speed of one pair of machines.
+3. **A slow rack gets two moves at a time,** as above. Without its tail, `full-count` would have taken about 130 s.
+4. **The first half of a roll is narrow.** `full-count` moved 55 Gbit/s until the cut, and about 100 once it hurried. Its hosts sent for only 44% of their time, and the controllers' machines were only about 40% idle.
+5. **The faults still cost about 20 s in `full-count`.** The cut held all twelve cells for 14 s, and the rate fell from 66 to 6 Gbit/s. The election aborted 156 moves, and the rate halved.
+6. **Most aborts of `real-bytes` are still for a quicker host:** 29 of 44. The election made 13.

@@ -6,7 +6,7 @@
 A roll of a cell that is 90% full took 2.6 times its limit, with 0.7 hosts down of the 6 allowed.
 
 **How it was measured.** Times and moves for each guest are forecasts by `ferry plan`, unless a row says otherwise. [A patch](experiments/width-of-a-roll-switches.patch) had a switch for each rule.
-Hosts of uneven speed are in [another](experiments/uneven-rolls.patch), under fake time. Its moves don't share links, so it flatters width. None of this has run on many machines yet.
+Hosts of uneven speed are in [another](experiments/uneven-rolls.patch), under fake time. Its moves don't share links, so it flatters width. On many machines it has since [gained little](where-the-time-goes.md#the-second-table-after-wider-rolls-and-batched-writes).
 
 ## Gathering room
 Full cells have hosts of 2 TiB, guests of 64 to 512 GiB (to 256 at 97%), patches of 45 minutes, a canary, and a fifth of their hosts may be down.
