@@ -71,6 +71,20 @@ The agents got their orders directly, with the default limit of 100 ms. `python3
 | the destination loses power | Ferry | 1 | 0.05, and the VM runs on | | |
 | | `virsh migrate` | 1 | 0.03, and the VM runs on | | |
 
+**Under a controller, with Ferry's defaults,** on 32 cores that did nothing else. The six rows ran side by side, three runs each, by `python3 -m bench.first_move FAULT --ways WAY`.
+Its first run had crashed at its last step, for want of an argument. No client got a wrong answer.
+
+| fault in the pre-copy | way | client's longest wait, s | the move, s | sent, MiB |
+| --- | --- | --- | --- | --- |
+| none | Ferry | 0.22, 0.29, 0.18 | 11.4, 11.6, 11.6 | 187, 187, 196 |
+| | `virsh migrate` | 0.43, 0.37, 0.49 | 9.2, 9.1, 9.2 | 210, 188, 189 |
+| a cut of 20 s | Ferry | 0.29, 0.16, 0.10 | 32.0, 31.5, 30.9 | 198, 190, 189 |
+| | `virsh migrate` | 0.71, 0.38, 0.44 | 36.7, 36.6, 42.8 | 220, 205, 202 |
+| the destination loses power | either | 0.01 in each, and the VM runs on | | |
+
+So the client waits about half as long, but a calm move takes a quarter longer, counted over the whole command.
+All of Ferry's moves were hybrid. The job did not ask for whole handovers, and the API called none of them whole.
+
 ## Exactness
 [The check](../tests/exactness/README.md) copies a VM with disk and network I/O by the log alone, and compares every page. The figures count the copies that differed.
 

@@ -58,6 +58,27 @@ Three of the old rolls and two of the new halted, because a patched host was tak
 ## Uplinks of unknown speed
 A rack of hosts at a quarter of the speed was emptied in 64 s instead of 93, under fake time, once its uplink was measured in its own moves. One burst in a report still makes a move seem quicker than it is, and so an uplink narrower.
 
+## On a quiet machine
+`3ba5b251` and 0.5 took turns on 32 AMD EPYC cores that did nothing else, with the same fresh seeds. The figures are of all of 0.5's changes together. Every run kept the five promises and matched its replay.
+
+| | seeds | `3ba5b251` | 0.5 |
+| --- | --- | --- | --- |
+| 30 hosts, 90% full: the job, s | 7311 to 7313 | 251.3, 249.0, 249.8 | **130.3, 130.3, 129.8** |
+| moves for each guest | | 1.05 in each | 1.15, 1.15, 1.16 |
+| a guest's lost time, mean, ms | | 7.8, 7.4, 8.2 | 8.7, 9.0, 8.7 |
+| the main job, hybrid with whole handovers: the job, s | 73101 to 73103 | 77.2, 81.0, 77.8 | 82.4, 75.4, 76.9 |
+| lost time, mean, ms | | 8.3, 8.7, 5.9 | 8.8, 5.5, 5.4 |
+| CPU, s/GiB | | 6.79, 5.79, 4.95 | 5.74, 5.08, 4.92 |
+| the main job, post-copy: the job, s; lost time, mean and worst, s | 73301 | 82.0; 0.625, 12.7 | 86.2; 1.31, 25.2 |
+| `real-bytes-on-one`: the job, s; over its limit | 73201 | 145.7; 3.95 | 144.9; 3.93 |
+| moves aborted; hosts emptying at once | | 13 of 770; 13.5 | 14 of 773; 13.5 |
+| lost time, mean and worst, s | | 0.030, 0.69 | 0.026, 0.61 |
+
+- **The full cell takes half the time,** and each guest loses about 1 ms more. Its three seeds ran side by side, with six moves of single guests. The old version's also had six Linux VMs beside them for a while, and took as long as it had before.
+- **The main job gains nothing,** as forecast. The first three of its six hybrid runs were in turns in which the cores waited 90 to 220 s in all for the machine's host, against under 20 s later, and the very first touched fresh memory. So only the last pair compares CPU fairly.
+- **Post-copy was worse,** in one run each. The worst guest's 25.2 s is as long as the switch's reboot, so that outage probably caught split guests in one run and not in the other. Earlier runs of the old code reached a mean of 1.34 s. More runs must settle it.
+- **`real-bytes-on-one` gains nothing,** in one run each. It empties 13.5 hosts at once where 27 could send, just as before, with half of the cores idle or more. Its aborts are under 2% in both versions, so it does not show the 11% of many machines.
+
 ## Not built
 | | why |
 | --- | --- |

@@ -64,3 +64,15 @@ A cure needs a bound on what a whole host has in flight.
 | beside one flow in a queue of 200 ms | 32.8, at 0.57 of its share | 19.4, at 1.95 |
 | four flows leave a queue of 400 ms after 10 s | 24.0 | 27.9 |
 | two flows come and go in that queue | 28.5, at 1.8 of its share | 27.1, at 4.2 |
+
+## On a quiet machine
+`3ba5b251` and 0.5 took turns on 32 cores. A writer of 128 MiB is split on a path of 200 Mbit/s and 150 ms, which then flaps for 30 s. Seeds 7311 to 7313 ran side by side, beside six other small scenarios. Every run passed.
+
+| | `3ba5b251` | 0.5 |
+| --- | --- | --- |
+| the guest's lost time, s | 70.3, 69.2, 68.9 | 37.5, 35.3, 37.1 |
+| the job, s | 94.9, 94.4, 94.2 | 45.5, 44.1, 48.6 |
+| blackout, ms | 230, 235, 233 | 251, 263, 233 |
+| sent, GiB | 0.17, 0.16, 0.16 | 0.15, 0.17, 0.22 |
+
+The blackout was longer in two runs, and one run sent a third more. Neither was looked into.
