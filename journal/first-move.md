@@ -71,7 +71,7 @@ The agents got their orders directly, with the default limit of 100 ms. `python3
 | the destination loses power | Ferry | 1 | 0.05, and the VM runs on | | |
 | | `virsh migrate` | 1 | 0.03, and the VM runs on | | |
 
-**Under a controller, with Ferry's defaults,** on 32 cores that did nothing else. The six rows ran side by side, three runs each, by `python3 -m bench.first_move FAULT --ways WAY`.
+**Under a controller, with no mode named,** on 32 cores that did nothing else. The six rows ran side by side, three runs each, by `python3 -m bench.first_move FAULT --ways WAY`.
 Its first run had crashed at its last step, for want of an argument. No client got a wrong answer.
 
 | fault in the pre-copy | way | client's longest wait, s | the move, s | sent, MiB |
@@ -83,7 +83,7 @@ Its first run had crashed at its last step, for want of an argument. No client g
 | the destination loses power | either | 0.01 in each, and the VM runs on | | |
 
 So the client waits about half as long, but a calm move takes a quarter longer, counted over the whole command.
-All of Ferry's moves were hybrid. The job did not ask for whole handovers, and the API called none of them whole.
+All of Ferry's moves were hybrid, but none was whole: the benchmark had left the lab's `--whole-handover-ms 0` in place. So these are not yet the figures of Ferry's defaults.
 
 ## Exactness
 [The check](../tests/exactness/README.md) copies a VM with disk and network I/O by the log alone, and compares every page. The figures count the copies that differed.
