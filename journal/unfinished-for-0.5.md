@@ -15,7 +15,9 @@ Each has its changes to schemas in its first or second commit. Merge those toget
 | [release-and-nova](experiments/unfinished/release-and-nova.patch) | `ferry release`; a saved VM's restore on its leader's word; anti-affinity and vCPUs; the driver for Nova | Its first commit builds only with its second. Its scenes are not in CI |
 | [snapshot-and-bitmap-races](experiments/unfinished/snapshot-and-bitmap-races.patch) | two small fixes for real VMs | Each passed twice, and needs ten runs |
 | [simulated-not-yet](experiments/unfinished/simulated-not-yet.patch) | simulated guests that answer `Track` with "not yet" | never built |
-| [one-queue](experiments/unfinished/one-queue.patch) | one queue for the suite, by measured cost | a draft with one test |
+| [first-move-benchmark](experiments/unfinished/first-move-benchmark.patch) | mends a crash at the end of `bench.first_move`, and turns its whole handovers on | The second commit has not run |
+| [precompiled-headers](experiments/unfinished/precompiled-headers.patch) | a cold build in 2,931 CPU s, against 4,319, in one run each | Five files fail under `-Werror`, and a second checkout mostly misses ccache |
+| [one-queue](experiments/unfinished/one-queue.patch) | one queue for the suite, by measured cost | A draft with one test. By the recorded costs it saves 8 minutes at most |
 
 ## The first rule for the handover
 It was built and measured, with three new seeds for each case, on an overloaded machine.
@@ -33,6 +35,8 @@ An independent check kept it out. A patient move made its job look stuck, since 
 At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between passes, and one changed test was weaker. The patch above is the second try.
 
 ## Leads
+- The main job in post-copy lost 1.31 s a guest, against 0.625 at 3ba5b251, in one run each. The old code's runs reach 1.34, so time it three times in turn.
+- A share takes stock while a job that has overrun still moves guests, and [then calls them stranded](where-the-time-goes.md#the-promises).
 - Under KVM, the log of a first move has had only two exact copies checked, against 305 under QEMU 10's emulator. Three more checks broke off at a time limit, which has since been raised. `./dev stock` has not run with it.
 - When hosts' speeds vary in spells, 2 or 3 rolls of 6 under fake time halt as "much slower than before", on sound firmware. A source at a twentieth of its speed once had a sound host blamed. 3ba5b251 does the first too.
 - By reading, an enrolled VM's `ferry-qemu` hangs if tracking is turned off while its QEMU is frozen. The first patch has a fix.
