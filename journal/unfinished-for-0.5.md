@@ -35,7 +35,7 @@ An independent check kept it out. A patient move made its job look stuck, since 
 At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between passes, and one changed test was weaker. The patch above is the second try.
 
 ## Leads
-- The main job in post-copy lost 1.31 s a guest, against 0.625 at 3ba5b251, in one run each. The old code's runs reach 1.34, so time it three times in turn.
+- The main job in post-copy lost 1.31 s a guest, against 0.625 at 3ba5b251, in one run each. The suite's own run lost 1.58, and the old code's runs reach 1.34. So this may be a regression: time it three times in turn.
 - A share takes stock while a job that has overrun still moves guests, and [then calls them stranded](where-the-time-goes.md#the-promises).
 - Under KVM, the log of a first move has had only two exact copies checked, against 305 under QEMU 10's emulator. Three more checks broke off at a time limit, which has since been raised. `./dev stock` has not run with it.
 - When hosts' speeds vary in spells, 2 or 3 rolls of 6 under fake time halt as "much slower than before", on sound firmware. A source at a twentieth of its speed once had a sound host blamed. 3ba5b251 does the first too.
