@@ -1,6 +1,5 @@
 #include "programs/qemu/domain/domain.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
@@ -66,19 +65,6 @@ auto within_patience(Call call) -> decltype(call()) {
     return fail(libvirt::kDoesNotAnswer);
   }
   return answer.get();
-}
-
-// QEMU flushes the file of UEFI variables once it has stopped the VM, and waits for as long as that
-// disk hangs. So we try it first. Only a hang fails: after an error QEMU runs the VM again.
-Result<> flush_variables(const std::string& domain_xml) {
-  const std::vector<std::string> files = uefi_variables_of(domain_xml);
-  if (files.empty()) return {};
-  const auto flushed = libvirt::in_background([path = files.front()] {
-    const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (file) ::fdatasync(file.get());
-  });
-  if (flushed.wait_for(Domain::kPatience) == std::future_status::ready) return {};
-  return fail("the disk of its UEFI variables does not answer");
 }
 
 // Not the reverse of has_job(): the call fails for a domain that is off.
@@ -258,11 +244,7 @@ Result<Description> Domain::offer(pid_t qemu, const OpenedFiles& opened) {
   return description;
 }
 
-Result<Description> Domain::give_up() {
-  Result<Description> found = describe_for_handover(/*is_locked=*/false);
-  const Result<> flushed = found ? flush_variables(found->live) : Result<>();
-  return flushed ? std::move(found) : fail(flushed.error());
-}
+Result<Description> Domain::give_up() { return describe_for_handover(/*is_locked=*/false); }
 
 Result<Description> Domain::lock() { return describe_for_handover(/*is_locked=*/true); }
 

@@ -74,8 +74,7 @@ class Domain {
   Result<Description> describe();
   // The same, and marks its disks for the destination.
   Result<Description> offer(pid_t qemu, const OpenedFiles& opened);
-  // Has libvirt refuse to define the domain, until keep(). Fails unless it is as it was offered,
-  // or if the disk of its UEFI variables hangs.
+  // Has libvirt refuse to define the domain, until keep(). Fails unless it is as it was offered.
   Result<Description> give_up();
   // The same, and has libvirt hold back every other change too, so it shows all that were
   // confirmed. It also takes the definition out of libvirt's folder.

@@ -12,6 +12,7 @@
 #include "programs/qemu/enrolled/admission.h"
 #include "programs/qemu/enrolled/monitor.h"
 #include "programs/qemu/enrolled/ram_keeper.h"
+#include "programs/qemu/handover/participants.h"
 #include "programs/qemu/links/pending_reboot.h"
 #include "programs/qemu/state/ending.h"
 #include "programs/qemu/state/trailer.h"
@@ -61,7 +62,7 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
             status_file_of(domain.host().libvirt, identity.vm.value)),
       record_(std::move(record), identity.shape.vcpus),
       clock_(domain.finder(), /*incoming=*/false),
-      bitmaps_(/*may_exist=*/notes_.stage != Stage::kFree) {
+      handover_(participants()) {
   monitor_.set_on_event([this](const Json& event) {
     if (text_at(event, "/event") == kLastStatusEvent) {
       was_left_running_ = flag_at(event, "/data/return/running");
@@ -72,6 +73,23 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
   publish({});
 }
 
+Participants EnrolledVm::participants() {
+  const auto xml_while_without_disks = [this]() -> std::optional<std::string> {
+    if (may_lack_disks_) return read_noted_description();
+    return std::nullopt;
+  };
+  return list_participants({
+      .domain = domain_,
+      .monitor = monitor_,
+      .opened = opened_,
+      .qemu = [this] { return qemu_.pid(); },
+      .xml_while_without_disks = xml_while_without_disks,
+      .explain = [](const std::string& error) { return error; },
+      .if_resized = kChangedSinceOffer,
+      .inherits_handover = notes_.stage != Stage::kFree,
+  });
+}
+
 Result<> EnrolledVm::enter(Stage stage) {
   notes_.stage = stage;
   return notes_.write();
@@ -79,7 +97,7 @@ Result<> EnrolledVm::enter(Stage stage) {
 
 void EnrolledVm::keep_domain() {
   if (!watches_domain_) domain_.follow_ended_process(read_noted_description());
-  domain_.keep();
+  std::ignore = handover_.undo(Undo::kKeep);
   if (!std::exchange(watches_domain_, true)) domain_.begin_watching();
 }
 
@@ -155,27 +173,39 @@ Result<std::string> EnrolledVm::describe() {
   if (saved_state_ && offer_) return offer_->text;
   if (notes_.stage != Stage::kFree) return fail(kInterrupted);
   offer_.reset();
-  if (const Result<> up = drives::check_storage_answers(opened_); !up) return fail(up.error());
+  Result<Blocks> blocks = fail("");
+  const auto describe_ram = [&](Description& description) -> Result<> {
+    blocks = find_blocks();
+    if (!blocks) return fail(blocks.error());
+    description.facts = SourceFacts::gather(monitor_).text();
+    return {};
+  };
+  const Result<Description> description = handover_.offer({
+      .look = [&](Description&) { return look_for_offer(); },
+      .describe = describe_ram,
+  });
+  if (!description) return fail(description.error());
+  offer_ = Offered{std::move(*blocks), description->text()};
+  return offer_->text;
+}
+
+Result<> EnrolledVm::look_for_offer() {
   tracking_.begin_move();
   const Result<> tidied = tracking_.tidy();
   drives_.clear();
   clock_.read_soon();
-  if (const Result<> movable = look(); !movable) return fail(movable.error());
-  if (!tidied && covers_.may_exist()) return fail(tidied.error());
-  Result<Description> description = domain_.offer(qemu_.pid(), opened_);
-  if (!description) return fail(description.error());
+  if (Result<> movable = look(); !movable) return movable;
+  return covers_.may_exist() ? tidied : Result<>();
+}
+
+Result<Blocks> EnrolledVm::find_blocks() {
   const Result<std::string> local = local_xml_of(domain_);
   if (!local) return fail(local.error());
   Result<Blocks> blocks = Blocks::find(monitor_, qemu_.pid(), *local, Blocks::Check::kUnlisted);
-  if (!blocks) return fail(blocks.error());
-  if (blocks->backends() != qemu_.ram().layout().parts) {
+  if (blocks && blocks->backends() != qemu_.ram().layout().parts) {
     return fail("its memory has changed since it was enrolled");
   }
-  description->facts = SourceFacts::gather(monitor_).text();
-  Result<std::vector<std::string>> nodes = drives::top_nodes(monitor_);
-  if (!nodes) return fail(nodes.error());
-  offer_ = {std::move(*blocks), std::move(*nodes), drives::sizes(monitor_), description->text()};
-  return offer_->text;
+  return blocks;
 }
 
 Result<Fd> EnrolledVm::stop(const wire::GuestCommand::Stop& /*command*/) {
@@ -196,9 +226,23 @@ Result<Fd> EnrolledVm::stop(const wire::GuestCommand::Stop& /*command*/) {
 }
 
 Result<Fd> EnrolledVm::hand_over(bool by_log) {
-  const Result<Description> description = guard();
-  Result<Fd> state = description ? save(*description, by_log) : fail(description.error());
-  if (!state) std::ignore = give_back();
+  if (!offer_) return fail(kReplaced);
+  is_coming_back_ = was_left_running_ = may_lack_disks_ = false;
+  ram_keeper::start(ram_keeper_, domain_.host(), qemu_.pid());
+  Saving saving;
+  saving.by_log = by_log;
+  const Result<Description> description = handover_.stop({
+      .give_up = [&](Description& given_up) { return note_handover(given_up); },
+      .lock = [&](Description& locked) { return lock(locked); },
+      .compare = [&](Description&) { return prepare_to_save(saving); },
+      .save = [&](Description&) { return save(saving); },
+      .hold = [&](Description&) { return hold(saving); },
+  });
+  Result<Fd> state =
+      description ? make_state(*description, saving.devices) : fail(description.error());
+  if (!state) {
+    std::ignore = notes_.stage == Stage::kFree ? handover_.undo(Undo::kKeep) : give_back();
+  }
   return state;
 }
 
@@ -213,73 +257,73 @@ Result<> EnrolledVm::check_state(std::string_view expected) {
   return text_at(*status, "/status") == expected ? Result<>() : fail(kDisturbed);
 }
 
-// By the rules of LibvirtView: libvirt refuses to suspend or resume a domain that sleeps, and its
-// lock holds every other change back. What got in before either is found by the looks that follow.
-Result<Description> EnrolledVm::guard() {
-  if (!offer_) return fail(kReplaced);
-  is_coming_back_ = was_left_running_ = may_lack_disks_ = false;
-  ram_keeper::start(ram_keeper_, domain_.host(), qemu_.pid());
-  // This comes before the note, since only libvirt can undo what comes after that.
-  Result<Description> description = domain_.give_up();
-  if (!description) {
-    domain_.keep();
-    return description;
-  }
-  if (const Result<> noted = enter(Stage::kGuarded); !noted) return fail(noted.error());
-  if (Result<> noted = note_description(description->text()); !noted) return fail(noted.error());
-  if (const Result<> same = domain_.disks().check_paths(); !same) return fail(same.error());
-  if (const Result<> told = qemu_.tell_libvirt({"SUSPEND"}); !told) return fail(told.error());
-  description = domain_.lock();
-  if (!description) return description;
-  if (const Result<> movable = life_.look(); !movable) return fail(movable.error());
-  silence_.on_answer();
-  const Result<std::vector<std::string>> nodes = drives::top_nodes(monitor_);
-  if (!nodes) return fail(nodes.error());
-  if (*nodes != offer_->nodes || drives::sizes(monitor_) != offer_->disk_sizes ||
-      libvirts_state() != VIR_DOMAIN_PMSUSPENDED) {
-    return fail(kChangedSinceOffer);
-  }
-  return description;
+// The domain is given up before this note, since only libvirt can undo what comes after it.
+Result<> EnrolledVm::note_handover(const Description& description) {
+  const Result<> noted = enter(Stage::kGuarded);
+  return noted ? note_description(description.text()) : noted;
 }
 
-Result<Fd> EnrolledVm::save(const Description& description, bool by_log) {
-  const Result<libvirt::Handle> handle = domain_.finder()();
-  if (!handle) return fail(handle.error());
-  const Result<Fd> file = qemu_.prepare_to_save();
+// By the rules of LibvirtView: libvirt refuses to suspend or resume a domain that sleeps, and its
+// lock holds every other change back. What got in before either is found by the looks that follow.
+Result<> EnrolledVm::lock(Description& description) {
+  if (Result<> told = qemu_.tell_libvirt({"SUSPEND"}); !told) return told;
+  Result<Description> locked = domain_.lock();
+  if (!locked) return fail(locked.error());
+  description = std::move(*locked);
+  if (Result<> movable = life_.look(); !movable) return movable;
+  silence_.on_answer();
+  return {};
+}
+
+Result<> EnrolledVm::prepare_to_save(Saving& saving) {
+  if (libvirts_state() != VIR_DOMAIN_PMSUSPENDED) return fail(kChangedSinceOffer);
+  Result<libvirt::Handle> domain = domain_.finder()();
+  if (!domain) return fail(domain.error());
+  saving.domain = std::move(*domain);
+  Result<Fd> file = qemu_.prepare_to_save();
   if (!file) return fail(file.error());
-  const Result<std::vector<std::string>> disks = drives::writable_nodes(monitor_);
+  saving.file = std::move(*file);
+  Result<std::vector<std::string>> disks = drives::writable_nodes(monitor_);
   if (!disks) return fail(disks.error());
-  if (const Result<> copied = bitmaps_.make(monitor_); !copied) return fail(copied.error());
-  if (const Result<> covered = covers_.put_on(*disks); !covered) return fail(covered.error());
-  if (const Result<> noted = enter(Stage::kStopped); !noted) return fail(noted.error());
+  saving.disks = std::move(*disks);
+  return {};
+}
+
+Result<> EnrolledVm::save(Saving& saving) {
+  if (Result<> covered = covers_.put_on(saving.disks); !covered) return covered;
+  if (Result<> noted = enter(Stage::kStopped); !noted) return noted;
   clock_.on_stop(now());
-  const Result<std::string> devices = by_log ? stop_by_log() : stop_and_save(*file, *disks);
+  Result<std::string> devices =
+      saving.by_log ? stop_by_log() : stop_and_save(saving.file, saving.disks);
   if (!devices) return fail(devices.error());
-  if (const Result<> held = qemu_.hold(); !held) return fail(held.error());
-  if (const Result<> same = check_state(by_log ? "postmigrate" : "paused"); !same) {
-    return fail(same.error());
-  }
-  if (const Result<> frozen = freeze(*handle); !frozen) return fail(frozen.error());
+  saving.devices = std::move(*devices);
+  return {};
+}
+
+Result<> EnrolledVm::hold(const Saving& saving) {
+  if (Result<> held = qemu_.hold(); !held) return held;
+  if (Result<> same = check_state(saving.by_log ? "postmigrate" : "paused"); !same) return same;
+  if (Result<> frozen = freeze(saving.domain); !frozen) return frozen;
   // Any resume before the hold has woken the domain in libvirt's eyes.
   std::ignore = monitor_.read_events();
-  if (life_.is_disturbed() || state_of(*handle) != VIR_DOMAIN_PMSUSPENDED) {
+  if (life_.is_disturbed() || state_of(saving.domain) != VIR_DOMAIN_PMSUSPENDED) {
     return fail(kDisturbed);
   }
-
   tracking_.collect_writes();
-  const Offer& offer = offer_.value();
-  const Result<std::string> stream = offer.blocks.make_stream(
-      select_one(parse_xml(description.live), "domain/os/type/@machine"), *devices);
+  return {};
+}
+
+Result<Fd> EnrolledVm::make_state(const Description& description, const std::string& devices) {
+  const Result<std::string> stream = offer_.value().blocks.make_stream(
+      select_one(parse_xml(description.live), "domain/os/type/@machine"), devices);
   if (!stream) return fail(stream.error());
   Fd state(::memfd_create("ferry-state", MFD_CLOEXEC));
   if (::write(state.get(), stream->data(), stream->size()) != std::ssize(*stream)) {
     return fail_with_errno("can't write the VM's state");
   }
-  Trailer trailer;
+  Trailer trailer = handover_.trailer();
   *trailer.mutable_clock() = clock_.pack();
   trailer.set_reboots(notes_.reboots);
-  trailer.set_domain_digest(domain_.offered_digest());
-  trailer.mutable_disk_sizes()->Assign(offer.disk_sizes.begin(), offer.disk_sizes.end());
   if (const Result<> ended = append_trailer(state, trailer); !ended) return fail(ended.error());
   if (is_asked_to_end(qemu_.pid())) return fail(kDisturbed);
   return state;
@@ -337,9 +381,8 @@ Result<> EnrolledVm::run() {
 // Each step may be repeated, by this process or the next.
 Result<> EnrolledVm::give_back() {
   if (notes_.stage == Stage::kFree) return {};
-  if (const Result<> same = domain_.disks().check_paths();
-      !same && notes_.stage == Stage::kStopped) {
-    return same;
+  if (Result<> fit = handover_.undo(Undo::kThaw); !fit && notes_.stage == Stage::kStopped) {
+    return fit;
   }
   if (!memory::set_run_mark(guest::kImageFd)) return fail_with_errno("can't mark the image");
   is_coming_back_ = true;
@@ -359,7 +402,7 @@ Result<> EnrolledVm::give_back() {
   if (Result<> bare = tracking_.may_lack_disks() ? Result<>() : covers_.take_off(); !bare) {
     return bare;
   }
-  bitmaps_.restore(monitor_);
+  std::ignore = handover_.undo(Undo::kDisksBack);
   if (Result<> noted = enter(Stage::kFree); !noted) return noted;
   long_job_.reset();
   keep_domain();
@@ -401,10 +444,7 @@ Result<> EnrolledVm::wake() {
   if (notes_.stage != Stage::kStopped || !is_as_we_stop_it) {
     return qemu_.tell_libvirt({"RESUME", "STOP"});
   }
-  if (may_lack_disks_) {
-    Result<> fit = drives::check_fit_to_take_back(monitor_, read_noted_description());
-    if (!fit) return fit;
-  }
+  if (Result<> fit = handover_.undo(Undo::kRun); !fit) return fit;
   // This takes the disks' locks back, so it fails while another host still has them.
   if (Result<> resumed = monitor_.order("cont"); !resumed) return resumed;
   record_.on_run(unix_time());
@@ -466,7 +506,7 @@ void EnrolledVm::tend_free_vm() {
   if (qemu_.ram().is_held()) std::ignore = qemu_.release(domain_.finder(), long_job_);
   long_job_.reset();
   ram_keeper_.is_running();  // reaps it
-  bitmaps_.finish_restoring(monitor_);
+  handover_.tend();
   silence_.on_question();
   if (tracking_.is_tidying_due()) std::ignore = tracking_.tidy();
   const Result<> movable = look();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "programs/qemu/disks/bitmap_copies.h"
 #include "programs/qemu/domain/domain.h"
 #include "programs/qemu/enrolled/blocks.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
@@ -8,6 +7,7 @@
 #include "programs/qemu/enrolled/qemu_log.h"
 #include "programs/qemu/enrolled/silence.h"
 #include "programs/qemu/enrolled/tracking.h"
+#include "programs/qemu/handover/handover.h"
 #include "programs/qemu/links/driver.h"
 #include "programs/qemu/state/clock_keeper.h"
 #include "programs/qemu/state/run_record.h"
@@ -42,14 +42,20 @@ class EnrolledVm final : public Driver {
   int userfaultfd() const override { return -1; }
 
  private:
-  // What must not change between an offer and its stop.
-  struct Offer {
+  struct Offered {
     Blocks blocks;
-    std::vector<std::string> nodes;
-    std::vector<int64_t> disk_sizes;
     std::string text;
   };
+  // What the steps of one stop pass on to each other.
+  struct Saving {
+    bool by_log = false;
+    libvirt::Handle domain;
+    Fd file;
+    std::vector<std::string> disks;  // their writable nodes
+    std::string devices;
+  };
 
+  Participants participants();
   Result<> enter(Stage stage);
   Result<> look();
   bool runs_in_handover() const;
@@ -57,9 +63,15 @@ class EnrolledVm final : public Driver {
   Result<> note_opened_files();
   Result<int> libvirts_state() const;
   Result<> check_state(std::string_view expected);
+  Result<> look_for_offer();
+  Result<Blocks> find_blocks();
   Result<Fd> hand_over(bool by_log);
-  Result<Description> guard();
-  Result<Fd> save(const Description& description, bool by_log);
+  Result<> note_handover(const Description& description);
+  Result<> lock(Description& description);
+  Result<> prepare_to_save(Saving& saving);
+  Result<> save(Saving& saving);
+  Result<> hold(const Saving& saving);
+  Result<Fd> make_state(const Description& description, const std::string& devices);
   Result<std::string> stop_and_save(const Fd& file, const std::vector<std::string>& disks);
   Result<std::string> stop_by_log();
   Result<> freeze(const libvirt::Handle& domain);
@@ -89,9 +101,9 @@ class EnrolledVm final : public Driver {
   bool was_left_running_ = false;  // by a libvirtd that ended in the handover
   bool may_lack_disks_ = true;     // QEMU, in the handover, which an earlier process may have begun
   OpenedFiles opened_;
-  BitmapCopies bitmaps_;
+  Handover handover_;
   std::string drives_;  // their summary when opened_ was made
-  std::optional<Offer> offer_;
+  std::optional<Offered> offer_;
   Fd saved_state_;            // the last Stop's answer, until the VM runs again
   libvirt::Handle long_job_;  // in place of a lock that was lost, until QEMU has its disks back
 

@@ -11,7 +11,8 @@
 #include "programs/guest/server.h"
 #include "programs/qemu/checks/host.h"
 #include "programs/qemu/checks/nesting.h"
-#include "programs/qemu/disks/drives.h"
+#include "programs/qemu/handover/participants.h"
+#include "programs/qemu/started/leases.h"
 
 namespace ferry::qemu {
 namespace {
@@ -32,8 +33,32 @@ Vm::Vm(Dock& dock, Process& qemu, Qmp monitor, Domain& domain, guest::Identity i
       qmp_(std::move(monitor)),
       libvirt_(qemu, qmp_, domain),
       record_(std::move(record), identity_.shape.vcpus),
-      clock_(domain.finder(), identity_.incoming) {
+      clock_(domain.finder(), identity_.incoming),
+      handover_(participants()) {
   set_up_monitor();
+}
+
+Participants Vm::participants() {
+  const auto xml_while_without_disks = [this]() -> std::optional<std::string> {
+    if (saved_state_ && taken_back_ != TakenBack::kAll) return saved_xml_;
+    return std::nullopt;
+  };
+  Participants all = list_participants({
+      .domain = domain_,
+      .monitor = qmp_,
+      .opened = opened_,
+      .qemu = [this] { return qemu_.pid(); },
+      .xml_while_without_disks = xml_while_without_disks,
+      .explain = [this](const std::string& /*error*/) { return qemu_.explain_end(); },
+      .check_flash = [this] { return qemu_.check_flash(); },
+  });
+  const auto get_disks_ready = [this] {
+    const Result<> taken = take_disks_back();
+    return taken ? handover_.undo(Undo::kDisksBack) : taken;
+  };
+  const auto is_suspended = [this] { return status().suspended(); };
+  all.push_back(std::make_unique<Leases>(libvirt_, is_suspended, get_disks_ready));
+  return all;
 }
 
 void Vm::set_up_monitor() {
@@ -129,7 +154,7 @@ Result<> Vm::run() {
   const State from = state_;
   const Status::Run before = shown_as(from);
   if (before == Status::STOPPED && saved_state_) {  // QEMU has yet to take its disks back
-    if (const Result<> same = domain_.disks().check_paths(); !same) return same;
+    if (const Result<> fit = handover_.undo(Undo::kThaw); !fit) return fit;
   }
   if (is_handed_over(state_) && !memory::set_run_mark(guest::kImageFd)) {
     return fail_with_errno("can't mark the image");
@@ -151,9 +176,9 @@ Result<> Vm::run() {
   if (status().suspended()) record_.on_suspended(unix_time());
   libvirt_.on_run();
   std::ignore = leave_ram_out(false);
-  if (resumed) bitmaps_.restore(qmp_);
+  if (resumed) std::ignore = handover_.undo(Undo::kDisksBack);
   if (resumed || !saved_state_) libvirt_.unlock();
-  domain_.keep();
+  std::ignore = handover_.undo(Undo::kKeep);
   if (resumed) begin_flush();
   if (resumed && (before == Status::STOPPED || claims)) {
     // A destination that loaded the state has announced the VM to the switches, so announce it
@@ -165,14 +190,7 @@ Result<> Vm::run() {
 }
 
 Result<> Vm::resume() {
-  if (libvirt_.has_released_leases()) {
-    if (const Result<> taken = take_disks_back(); !taken) return taken;
-    bitmaps_.restore(qmp_);  // the next step lets libvirt begin a job
-    if (const Result<> taken = libvirt_.take_leases_back(); !taken) return taken;
-  }
-  if (saved_state_ && taken_back_ != TakenBack::kAll) {
-    if (Result<> fit = drives::check_fit_to_take_back(qmp_, saved_xml_); !fit) return fit;
-  }
+  if (Result<> fit = handover_.undo(Undo::kRun); !fit) return fit;
   const bool after_disk_error = !std::exchange(disk_error_, "").empty();
   // This takes the disks' locks back, so it fails while another host still has them.
   if (const Result<Json> resumed = qmp_.call("cont"); !resumed) return fail(resumed.error());

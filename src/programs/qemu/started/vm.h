@@ -2,8 +2,8 @@
 
 #include "base/mutex.h"
 #include "core/handover/copy.h"
-#include "programs/qemu/disks/bitmap_copies.h"
 #include "programs/qemu/domain/domain.h"
+#include "programs/qemu/handover/handover.h"
 #include "programs/qemu/links/driver.h"
 #include "programs/qemu/links/qmp.h"
 #include "programs/qemu/started/dock.h"
@@ -16,7 +16,6 @@
 
 namespace ferry::qemu {
 
-constexpr const char* kResizedSinceOffer = "a disk's size has changed since the move was offered";
 constexpr const char* kUnderSanlock =
     "sanlock has its leases, whose versions would not follow it: add sanlock to vm-risks on both "
     "hosts";
@@ -73,6 +72,7 @@ class Vm final : public Driver {
   bool is_shutting_down() const { return shut_down_at_.load() != Time::max(); }
 
   void change_status(const std::function<void(wire::GuestStatus&)>& change);
+  Participants participants();
   void set_up_monitor();
   Result<> attach();
   void take_as_it_is();
@@ -84,8 +84,6 @@ class Vm final : public Driver {
   // vm_disks.cc
   bool has_writable_flash();
   Result<> note_opened_files();
-  Result<> note_offered_nodes();
-  Result<> check_offered_nodes();
   Result<> check_files();
   Result<> take_disks_back();
   Result<> give_disks_up();
@@ -96,7 +94,7 @@ class Vm final : public Driver {
   std::string find_blocker();
   Result<> check_blockers();
   Result<> hand_over();
-  Result<> save_and_hold(const Description& description);
+  Result<> hold_saved(uint64_t resets_before);
   Result<> save(const Description& description);
 
   // vm_destination.cc
@@ -129,10 +127,8 @@ class Vm final : public Driver {
   Fd userfaultfd_;  // of the QEMU in which the VM arrived. Each new agent asks for it
   std::optional<std::string> move_before_revert_;
   OpenedFiles opened_;
-  BitmapCopies bitmaps_;
-  std::string drives_;               // what they had when ping() last looked
-  std::vector<int64_t> disk_sizes_;  // at the last offer, or at an incoming QEMU's start
-  std::vector<std::string> offered_nodes_;
+  Handover handover_;
+  std::string drives_;                     // what they had when ping() last looked
   std::vector<int64_t> saved_disk_sizes_;  // those that saved_state_ is for
   uint64_t saved_digest_ = 0;              // likewise, of the domain
   std::string saved_xml_;                  // likewise

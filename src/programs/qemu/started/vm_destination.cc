@@ -13,9 +13,7 @@ Result<> Vm::prepare_to_load() {
   if (Result<> fits = domain_.source_facts().check_against(SourceFacts::gather(qmp_)); !fits) {
     return fits;
   }
-  if (Result<> seen = domain_.flush().note_tpm_file(qemu_.pid()); !seen) return seen;
-  disk_sizes_ = drives::sizes(qmp_);
-  if (Result<> noted = note_offered_nodes(); !noted) return noted;
+  if (Result<> noted = handover_.finish(Finish::kPrepare); !noted) return noted;
   if (const Result<> set = leave_ram_out(true); !set) return set;
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
@@ -50,13 +48,8 @@ Result<> Vm::load_state(std::string_view stream) {
   std::string expanded;
   const Result<Trailer> trailer = cut_trailer(stream, expanded);
   if (!trailer) return fail(trailer.error());
-  if (trailer->domain_digest() != domain_.offered_digest()) return fail(kChangedSinceOffer);
-  if (!std::ranges::equal(trailer->disk_sizes(), disk_sizes_)) return fail(kResizedSinceOffer);
-  if (const Result<> same = check_offered_nodes(); !same) return same;
-  if (const Result<> up = domain_.check_bridges(); !up) return up;
-  if (const std::string disk = domain_.disks().find_locked(true); !disk.empty()) {
-    return fail(disk + " is being written by another VM");
-  }
+  if (Result<> same = handover_.finish(Finish::kCompare, *trailer); !same) return same;
+  if (Result<> free = handover_.finish(Finish::kLoad, *trailer); !free) return free;
   // If a `cont` has got past the library, QEMU would run the VM as soon as it had loaded. This
   // takes that back.
   if (!qmp_.call("stop")) return fail(qemu_.explain_end());
@@ -82,14 +75,9 @@ Result<> Vm::load_state(std::string_view stream) {
   if (Result<> whole = drives::check_none_dropped(qmp_); !whole) return whole;
   if (const Result<> heard = qemu_.set_hearing(Request::kListen); !heard) return heard;
   if (const Result<> held = hold(); !held) return held;
-  if (Result<> written = domain_.flush().check_tpm_file(); !written) return written;
-  if (const Result<> same = domain_.disks().check_paths(); !same) return same;
-  const std::string disk = domain_.disks().find_locked(false);
-  return disk.empty() ? Result<>() : fail("QEMU can't take over " + disk);
+  return handover_.finish(Finish::kLoaded, *trailer);
 }
 
-void Vm::begin_flush() {
-  domain_.flush().begin([this] { return qemu_.check_flash(); });
-}
+void Vm::begin_flush() { std::ignore = handover_.finish(Finish::kRunning); }
 
 }  // namespace ferry::qemu

@@ -45,19 +45,6 @@ Result<> Vm::note_opened_files() {
   return {};
 }
 
-Result<> Vm::note_offered_nodes() {
-  Result<std::vector<std::string>> nodes = drives::top_nodes(qmp_);
-  if (!nodes) return fail(qemu_.explain_end());
-  offered_nodes_ = std::move(*nodes);
-  return {};
-}
-
-Result<> Vm::check_offered_nodes() {
-  const Result<std::vector<std::string>> nodes = drives::top_nodes(qmp_);
-  if (!nodes) return fail(qemu_.explain_end());
-  return *nodes == offered_nodes_ ? Result<>() : fail(kChangedSinceOffer);
-}
-
 // A disk image can name other files, which the XML need not show. QEMU knows them all.
 Result<> Vm::check_files() {
   for (const auto& [node, seen] : opened_) {

@@ -55,19 +55,18 @@ Result<std::string> Vm::describe() {
   if (const Result<bool> due = admit(Command::kDescribe); !due) return fail(due.error());
   const bool is_held = is_frozen(state_);
   clock_.read_soon();
-  if (const Result<> up = drives::check_storage_answers(opened_); !up) return fail(up.error());
-  if (const Result<> noted = is_held ? Result<>() : note_opened_files(); !noted) {
-    return fail(noted.error());
-  }
-  Result<Description> description = domain_.offer(qemu_.pid(), opened_);
+  Result<Description> description = handover_.offer(
+      {
+          .look = [&](Description&) { return is_held ? Result<>() : note_opened_files(); },
+          .describe = [&](Description&) { return is_held ? Result<>() : check_blockers(); },
+          .remember =
+              [&](Description&) {
+                facts_ = SourceFacts::gather(qmp_);
+                return Result<>();
+              },
+      },
+      is_held);
   if (!description) return fail(description.error());
-  if (const Result<> free = is_held ? Result<>() : check_blockers(); !free)
-    return fail(free.error());
-  if (!is_held) disk_sizes_ = drives::sizes(qmp_);
-  if (const Result<> noted = is_held ? Result<>() : note_offered_nodes(); !noted) {
-    return fail(noted.error());
-  }
-  if (!is_held) facts_ = SourceFacts::gather(qmp_);
   description->facts = facts_.text();
   return description->text();
 }
@@ -110,37 +109,34 @@ Result<Fd> Vm::stop(const wire::GuestCommand::Stop& /*command*/) {
 
 Result<> Vm::hand_over() {
   if (was_reverted_in_move()) return fail(kChangedSinceOffer);
-  const Result<Description> description = domain_.give_up();
-  if (!description) return fail(description.error());
-  if (const Result<> same = domain_.disks().check_paths(); !same) return same;
-  // From here on libvirt's commands wait, since one could undo these checks, or find the disks
-  // given up.
   const auto is_suspended = [this] { return status().suspended(); };
-  if (const Result<> locked = libvirt_.lock(is_suspended); !locked) return locked;
-  if (const Result<> same = check_offered_nodes(); !same) return same;
-  if (drives::sizes(qmp_) != disk_sizes_) return fail(kResizedSinceOffer);
-  if (const Result<> free = check_blockers(); !free) return free;
-  if (const Result<> copied = bitmaps_.make(qmp_); !copied) return copied;
-
-  apply(Event::kSaveBegan);
-  Result<> held = save_and_hold(*description);
-  if (!held) apply(Event::kSaveFailed);
-  return held;
+  uint64_t resets = 0;
+  const auto save_once = [&](Description& description) {
+    apply(Event::kSaveBegan);
+    resets = resets_;
+    // QEMU can't save a VM twice without running it, so a suspended VM keeps its first state.
+    return saved_state_ ? give_disks_up() : save(description);
+  };
+  const Result<Description> stopped = handover_.stop({
+      // From here on libvirt's commands wait, since one could undo the checks that follow, or find
+      // the disks given up.
+      .lock = [&](Description&) { return libvirt_.lock(is_suspended); },
+      .compare = [&](Description&) { return check_blockers(); },
+      .save = save_once,
+      .hold = [&](Description&) { return hold_saved(resets); },
+  });
+  if (stopped) return {};
+  apply(Event::kSaveFailed);  // which means nothing before kSaveBegan
+  return fail(stopped.error());
 }
 
-Result<> Vm::save_and_hold(const Description& description) {
-  const uint64_t resets = resets_;
-  // QEMU can't save a VM twice without running it, so a suspended VM keeps its first state.
-  Result<> saved = saved_state_ ? give_disks_up() : save(description);
-  if (!saved) return saved;
-  if (const Result<> released = status().suspended() ? Result<>() : libvirt_.release_leases();
-      !released) {
-    return released;
-  }
+Result<> Vm::hold_saved(uint64_t resets_before) {
   if (const Result<> deaf = qemu_.set_hearing(Request::kDeafen); !deaf) return deaf;
   if (const Result<> held = hold(); !held) return held;
   if (is_shutting_down()) return fail("the VM has shut down");
-  if (!saved_state_ || resets_ != resets) return fail("the VM was reset or resumed as it stopped");
+  if (!saved_state_ || resets_ != resets_before) {
+    return fail("the VM was reset or resumed as it stopped");
+  }
   ram_->collect_writes();  // saving has drained the disks
   return {};
 }
@@ -175,17 +171,15 @@ Result<> Vm::save(const Description& description) {
   // It may have panicked since the last check. To run it, on either host, would hide that.
   if (has_panicked_) change_status([](Status& status) { status.set_suspended(true); });
 
-  Trailer trailer;
+  Trailer trailer = handover_.trailer();
   trailer.set_panicked(has_panicked_);
   *trailer.mutable_clock() = clock_.pack();
   trailer.set_reboots(status().reboots());
   trailer.set_suspended(status().suspended());
-  trailer.set_domain_digest(domain_.offered_digest());
-  trailer.mutable_disk_sizes()->Assign(disk_sizes_.begin(), disk_sizes_.end());
   if (const Result<> ended = append_trailer(state, trailer); !ended) return ended;
   saved_state_ = std::move(state);
   qemu_.ask(Request::kForgetCommands);
-  saved_disk_sizes_ = disk_sizes_;
+  saved_disk_sizes_.assign(trailer.disk_sizes().begin(), trailer.disk_sizes().end());
   saved_digest_ = trailer.domain_digest();
   saved_xml_ = description.live;
   taken_back_ = TakenBack::kNone;

@@ -150,7 +150,7 @@ Result<Duration> Vm::conclude() {
 void Vm::ping() {
   unanswered_since_ = now();
   std::ignore = check_blockers();
-  bitmaps_.finish_restoring(qmp_);
+  handover_.tend();
   libvirt_.tend(status().suspended(), /*has_all_pages=*/!was_awaiting_pages_);
   // The VM stands still while QEMU lists its files, so that is asked only after a change.
   const std::string drives = drives::summary(qmp_, domain_.disk_watch().has_doubts());
