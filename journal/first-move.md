@@ -13,7 +13,7 @@ Through a cut of 20 s a client waited 20.1 s, where `virsh migrate` cost 0.44 s.
 | sending QEMU's own stream to the destination | argued: a second page path, with no retry by range and no post-copy |
 | **QEMU's own pre-copy, read locally as a list of pages** | chosen. It is the log on which `virsh migrate` rests. It costs one more read of the RAM, at about 4.5 GiB/s and 0.35 CPU-seconds a GiB over a Unix socket |
 
-Digests make the first pass, so the log runs only from the last sweep on. [`WriteLog`](../src/programs/qemu/writes/write_log.h) needs only a monitor. [`Tracking`](../src/programs/qemu/enrolled/tracking.h) is the enrolled driver's use of it.
+Digests make the first pass, so the log runs only from the last sweep on. [`WriteLog`](../src/programs/qemu/writes/write_log.h) needs only a monitor. [`Tracking`](../src/programs/qemu/writes/tracking.h) is a driver's use of it.
 Nothing changed between agents, and a repeated `Track` is only a slow answer to the source, so the Spin model is as it was.
 
 **Keeping QEMU from stopping the VM.** With a downtime limit of zero it stopped the VM after 0.13 s, and with `pause-before-switchover` after 0.2 s.

@@ -1,2 +1,2 @@
-ferry_program(ferry-check-log check_log.cc ${PROJECT_SOURCE_DIR}/src/programs/qemu/enrolled/blocks.cc
+ferry_program(ferry-check-log check_log.cc ${PROJECT_SOURCE_DIR}/src/programs/qemu/state/blocks.cc
   LINKS ferry_memory ferry_write_log)

@@ -12,7 +12,7 @@
 
 #include "base/clock.h"
 #include "core/migration/page_set.h"
-#include "programs/qemu/enrolled/blocks.h"
+#include "programs/qemu/state/blocks.h"
 #include "programs/qemu/writes/write_log.h"
 
 namespace ferry::qemu {
@@ -70,7 +70,6 @@ class Checker {
  public:
   Checker(const Options& options, Qmp& monitor, pid_t qemu)
       : options_(options), monitor_(monitor), qemu_(qemu) {
-    using enrolled::Blocks;
     const Blocks blocks = need(Blocks::find(monitor, qemu, "<domain/>", Blocks::Check::kAll));
     if (blocks.places().size() != 1) end_with("the VM must have one block of RAM");
     places_ = blocks.places();

@@ -16,6 +16,7 @@
 #include "programs/qemu/links/pending_reboot.h"
 #include "programs/qemu/state/ending.h"
 #include "programs/qemu/state/trailer.h"
+#include "programs/qemu/writes/idle_domain.h"
 
 namespace ferry::qemu::enrolled {
 namespace {
@@ -23,14 +24,10 @@ namespace {
 constexpr Duration kTendInterval = 200ms;
 constexpr Duration kIntervalBeforeCommit = 5ms;  // nothing tells of a signal to a frozen process
 constexpr Duration kKeeperInterval = 1s;
-// QEMU refuses hot-plugging and libvirt's own migration while its log runs. An agent asks about
-// once a second.
-constexpr Duration kLongestLogWithoutAgent = 10s;
 constexpr int kTriesToFreeze = 20;
 constexpr const char* kInterrupted =
     "its last handover was interrupted, and it has yet to run again";
 constexpr const char* kReplaced = "its process was replaced after the move was offered";
-constexpr const char* kLogFailed = "its last writes are unknown: ";
 constexpr const char* kShutDown = "the VM has shut down";
 constexpr const char* kDisturbed = "the VM was reset, resumed or shut down as it stopped";
 
@@ -55,8 +52,16 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
       qemu_(std::move(ram), monitor),
       log_(qemu_.pid(), identity.vm.value),
       notes_(notes),
-      covers_(monitor, notes_),
-      tracking_(identity, domain, monitor, notes_, covers_),
+      covers_(monitor, notes_.covers, [this] { return notes_.write(); }),
+      loan_(domain.host(), identity.vm.value, monitor, notes_),
+      tracking_(Tracking::Parts{.monitor = monitor,
+                                .kind = notes_.log_kind,
+                                .loan = loan_,
+                                .covers = covers_,
+                                .ask_libvirt = asker_of_idle_domain(domain.finder()),
+                                .resume = [this] { return monitor_.order("cont"); },
+                                .page_log_fd = guest::kPageLogFd,
+                                .pages = identity.shape.pages}),
       silence_(domain.finder()),
       life_(monitor, notes_, identity.shape.pages,
             status_file_of(domain.host().libvirt, identity.vm.value)),
@@ -145,7 +150,6 @@ bool EnrolledVm::has_shut_down() const {
 }
 
 wire::GuestStatus EnrolledVm::status() const {
-  asked_at_ = now();
   MutexLock lock(mutex_);
   wire::GuestStatus status = status_;
   lock.unlock();
@@ -213,8 +217,7 @@ Result<Fd> EnrolledVm::stop(const wire::GuestCommand::Stop& /*command*/) {
   if (!saved_state_) {
     if (notes_.stage != Stage::kFree) return fail(kInterrupted);
     Result<Fd> state = hand_over(/*by_log=*/tracking_.hurry());
-    // QEMU can't save a VM twice without running it, so one whose log has failed is stopped afresh.
-    if (!state && state.error().starts_with(kLogFailed) && notes_.stage == Stage::kFree) {
+    if (!state && state.error().starts_with(Tracking::kLogFailed) && notes_.stage == Stage::kFree) {
       state = hand_over(/*by_log=*/false);
     }
     publish({});
@@ -318,9 +321,7 @@ Result<Fd> EnrolledVm::make_state(const Description& description, const std::str
       select_one(parse_xml(description.live), "domain/os/type/@machine"), devices);
   if (!stream) return fail(stream.error());
   Fd state(::memfd_create("ferry-state", MFD_CLOEXEC));
-  if (::write(state.get(), stream->data(), stream->size()) != std::ssize(*stream)) {
-    return fail_with_errno("can't write the VM's state");
-  }
+  if (const Result<> written = write_stream(state, *stream); !written) return fail(written.error());
   Trailer trailer = handover_.trailer();
   *trailer.mutable_clock() = clock_.pack();
   trailer.set_reboots(notes_.reboots);
@@ -350,7 +351,7 @@ Result<std::string> EnrolledVm::stop_by_log() {
   const Time asked_at = now();
   Result<WriteLog::Ending> ending = tracking_.finish();
   record_.on_stop(unix_time() - (now() - (ending ? ending->stopped_at : asked_at)));
-  if (!ending) return fail(kLogFailed + ending.error());
+  if (!ending) return fail(ending.error());
   std::ignore = monitor_.read_events();
   was_left_running_ = false;
   return std::move(ending->devices);
@@ -459,13 +460,14 @@ Result<> EnrolledVm::track(const wire::GuestCommand::Track& command) {
     const Result<> up = drives::check_storage_answers(opened_);
     return up ? look() : up;
   };
+  const auto find_places = [this]() -> Result<BlockPlaces> { return offer_->blocks.places(); };
   Result<> done;
   if (!command.on()) {
     tracking_.turn_off();
   } else if (notes_.stage != Stage::kFree) {
     done = fail(kInterrupted);
   } else {
-    done = offer_ ? tracking_.obey(command, {offer_->blocks.places(), check_fit}) : fail(kReplaced);
+    done = offer_ ? tracking_.obey(command, {check_fit, find_places}) : fail(kReplaced);
   }
   const MutexLock lock(mutex_);
   tracking_.tell(status_);
@@ -510,9 +512,7 @@ void EnrolledVm::tend_free_vm() {
   silence_.on_question();
   if (tracking_.is_tidying_due()) std::ignore = tracking_.tidy();
   const Result<> movable = look();
-  const bool is_of_no_use =
-      (!movable && life_.has_answered()) || now() > asked_at_.load() + kLongestLogWithoutAgent;
-  if (is_of_no_use) tracking_.end_log();
+  if ((!movable && life_.has_answered()) || is_without_agent()) tracking_.end_log();
   publish(movable);
 }
 

@@ -1,16 +1,17 @@
 #pragma once
 
 #include "programs/qemu/domain/domain.h"
-#include "programs/qemu/enrolled/blocks.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
 #include "programs/qemu/enrolled/life.h"
 #include "programs/qemu/enrolled/qemu_log.h"
+#include "programs/qemu/enrolled/settings_loan.h"
 #include "programs/qemu/enrolled/silence.h"
-#include "programs/qemu/enrolled/tracking.h"
 #include "programs/qemu/handover/handover.h"
 #include "programs/qemu/links/driver.h"
+#include "programs/qemu/state/blocks.h"
 #include "programs/qemu/state/clock_keeper.h"
 #include "programs/qemu/state/run_record.h"
+#include "programs/qemu/writes/tracking.h"
 
 namespace ferry::qemu::enrolled {
 
@@ -89,6 +90,7 @@ class EnrolledVm final : public Driver {
   QemuLog log_;
   Notes notes_;
   DiskCovers covers_;
+  SettingsLoan loan_;
   Tracking tracking_;
   Silence silence_;
   Life life_;
@@ -107,7 +109,6 @@ class EnrolledVm final : public Driver {
   Fd saved_state_;            // the last Stop's answer, until the VM runs again
   libvirt::Handle long_job_;  // in place of a lock that was lost, until QEMU has its disks back
 
-  mutable std::atomic<Time> asked_at_ = now();  // for its status, as by any command of an agent's
   mutable Mutex mutex_;
   wire::GuestStatus status_ FERRY_GUARDED_BY(mutex_);
 };

@@ -14,9 +14,9 @@
 #include "base/units.h"
 #include "io/memory/shared_file.h"
 #include "programs/qemu/checks/backends.h"
-#include "programs/qemu/enrolled/blocks.h"
 #include "programs/qemu/enrolled/descriptors.h"
 #include "programs/qemu/started/process.h"
+#include "programs/qemu/state/blocks.h"
 
 namespace ferry::qemu::enrolled {
 namespace {

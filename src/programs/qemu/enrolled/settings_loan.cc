@@ -6,6 +6,7 @@
 
 #include "io/memory/shared_file.h"
 #include "programs/guest/server.h"
+#include "programs/qemu/links/libvirt.h"
 
 namespace ferry::qemu::enrolled {
 namespace {

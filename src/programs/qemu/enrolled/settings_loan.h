@@ -2,6 +2,7 @@
 
 #include "programs/qemu/enrolled/notes.h"
 #include "programs/qemu/links/keeper.h"
+#include "programs/qemu/writes/tracking.h"
 
 namespace ferry::qemu::enrolled {
 
@@ -11,16 +12,16 @@ namespace ferry::qemu::enrolled {
 //
 // Whoever changes them has a lock on the image, which this process shares with its keeper. So an
 // earlier keeper never undoes the settings of a later log.
-class SettingsLoan {
+class SettingsLoan final : public Tracking::Loan {
  public:
   static constexpr const char* kKeepersCommand = "keep-settings";
 
   SettingsLoan(const HostSettings& host, std::string domain, Qmp& monitor, Notes& notes)
       : host_(host), domain_(std::move(domain)), monitor_(monitor), notes_(notes) {}
 
-  // Both need a domain for which libvirt has no job, and a QEMU that is not migrating.
-  Result<> take_out();
-  Result<> repay();
+  bool is_out() const override { return notes_.has_loan; }
+  Result<> take_out() override;
+  Result<> repay() override;
 
   // The keeper's whole work.
   static void serve(const HostSettings& host, const std::string& domain);

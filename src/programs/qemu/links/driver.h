@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 
+#include "base/clock.h"
 #include "base/fd.h"
 #include "base/result.h"
 #include "base/units.h"
@@ -44,6 +46,15 @@ class Driver {
   virtual bool is_halted() const = 0;
   virtual wire::GuestStatus status() const = 0;
   virtual int userfaultfd() const = 0;
+  void note_answer() { answered_at_ = now(); }
+
+ protected:
+  // An agent asks about once a second. QEMU refuses hot-plugging and libvirt's own migration while
+  // its dirty log runs, so that must not go on for nobody.
+  bool is_without_agent() const { return now() > answered_at_.load() + 10s; }
+
+ private:
+  std::atomic<Time> answered_at_ = now();
 };
 
 }  // namespace ferry::qemu

@@ -42,6 +42,11 @@ bool expand(std::string_view& stream, std::string& room) {
 
 }  // namespace
 
+Result<> write_stream(const Fd& state, std::string_view stream) {
+  if (::write(state.get(), stream.data(), stream.size()) == std::ssize(stream)) return {};
+  return fail_with_errno("can't write the VM's state");
+}
+
 Result<> append_trailer(const Fd& state, const Trailer& trailer) {
   const auto stream_bytes = static_cast<size_t>(::lseek(state.get(), 0, SEEK_END));
   Trailer whole = trailer;

@@ -8,6 +8,8 @@
 
 namespace ferry::qemu {
 
+// For a stream that QEMU has not written to that file itself.
+Result<> write_stream(const Fd& state, std::string_view stream);
 // Makes a VM's state of a file that holds QEMU's migration stream. Video memory is in that
 // stream, so it is compressed if it would not fit otherwise.
 Result<> append_trailer(const Fd& state, const Trailer& trailer);

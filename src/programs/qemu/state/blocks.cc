@@ -1,4 +1,4 @@
-#include "programs/qemu/enrolled/blocks.h"
+#include "programs/qemu/state/blocks.h"
 
 #include <fmt/format.h>
 
@@ -11,7 +11,7 @@
 #include "programs/qemu/links/domain_xml.h"
 #include "wire/regions.h"
 
-namespace ferry::qemu::enrolled {
+namespace ferry::qemu {
 namespace {
 
 constexpr auto kQualifiedVersions = std::to_array<std::string_view>({"7.2", "10.0"});
@@ -291,4 +291,4 @@ Result<std::string> Blocks::make_stream(std::string_view machine, std::string_vi
   return stream;
 }
 
-}  // namespace ferry::qemu::enrolled
+}  // namespace ferry::qemu

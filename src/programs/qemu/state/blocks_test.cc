@@ -1,4 +1,4 @@
-#include "programs/qemu/enrolled/blocks.h"
+#include "programs/qemu/state/blocks.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -7,7 +7,7 @@
 
 #include "base/units.h"
 
-namespace ferry::qemu::enrolled {
+namespace ferry::qemu {
 namespace {
 
 using testing::HasSubstr;
@@ -110,4 +110,4 @@ TEST_F(BlocksTest, LeavesOutAnUnmappedRomButNoOtherBlock) {
 }
 
 }  // namespace
-}  // namespace ferry::qemu::enrolled
+}  // namespace ferry::qemu

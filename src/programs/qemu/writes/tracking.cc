@@ -1,12 +1,12 @@
-#include "programs/qemu/enrolled/tracking.h"
+#include "programs/qemu/writes/tracking.h"
 
 #include <fcntl.h>
 
-#include "programs/guest/server.h"
+#include "base/clock.h"
 #include "programs/qemu/disks/drives.h"
 #include "wire/census.h"
 
-namespace ferry::qemu::enrolled {
+namespace ferry::qemu {
 namespace {
 
 // An agent gives a Track five seconds, and a Stop nine.
@@ -27,18 +27,19 @@ std::string run_state(Qmp& monitor) {
 
 }  // namespace
 
-Tracking::Tracking(const guest::Identity& identity, Domain& domain, Qmp& monitor, Notes& notes,
-                   DiskCovers& covers)
-    : domain_(domain),
-      monitor_(monitor),
-      notes_(notes),
-      covers_(covers),
-      loan_(domain.host(), identity.vm.value, monitor, notes),
-      pages_(identity.shape.pages) {}
+Tracking::Tracking(Parts parts)
+    : monitor_(parts.monitor),
+      kind_(parts.kind),
+      loan_(parts.loan),
+      covers_(parts.covers),
+      ask_libvirt_(std::move(parts.ask_libvirt)),
+      resume_(std::move(parts.resume)),
+      page_log_fd_(parts.page_log_fd),
+      pages_(parts.pages) {}
 
 std::string Tracking::why_no_log() const {
   if (failures_.count >= kMostFailures && now() < failures_.forgotten_at) return failures_.latest;
-  return why_unusable(notes_.log_kind);
+  return why_unusable(kind_);
 }
 
 void Tracking::count_failure(const std::string& why) {
@@ -59,7 +60,7 @@ Result<> Tracking::obey(const wire::GuestCommand::Track& command, const Source& 
   if (const std::string why = why_no_log(); !why.empty()) return fail(why);
   if (!page_log_) {
     Result<memory::PageLog> adopted =
-        memory::PageLog::adopt(Fd(::fcntl(guest::kPageLogFd, F_DUPFD_CLOEXEC, 0)), pages_);
+        memory::PageLog::adopt(Fd(::fcntl(page_log_fd_, F_DUPFD_CLOEXEC, 0)), pages_);
     if (!adopted) return fail("the page log: " + adopted.error());
     page_log_ = std::move(*adopted);
     page_log_->set_dirty({0, pages_});
@@ -100,12 +101,17 @@ Result<bool> Tracking::catch_up(const Source& source) {
 // they are covered first.
 Result<> Tracking::start_log(const Source& source) {
   if (Result<> fit = source.check_fit(); !fit) return fit;
-  if (const Result<libvirt::Handle> idle = await_idle_domain(); !idle) return fail(idle.error());
-  const Result<std::vector<std::string>> disks = drives::writable_nodes(monitor_);
-  Result<> ready = disks ? loan_.take_out() : fail(disks.error());
-  if (ready) ready = covers_.put_on(*disks);
-  auto started =
-      ready ? WriteLog::start(monitor_, notes_.log_kind, source.places) : fail(ready.error());
+  if (Result<> idle = await_idle_domain(); !idle) return idle;
+  const auto start = [&]() -> Result<std::unique_ptr<WriteLog>> {
+    const Result<BlockPlaces> places = source.find_places();
+    if (!places) return fail(places.error());
+    const Result<std::vector<std::string>> disks = drives::writable_nodes(monitor_);
+    Result<> ready = disks ? loan_.take_out() : fail(disks.error());
+    if (ready) ready = covers_.put_on(*disks);
+    if (!ready) return fail(ready.error());
+    return WriteLog::start(monitor_, kind_, *places);
+  };
+  Result<std::unique_ptr<WriteLog>> started = start();
   if (!started) {
     if (run_state(monitor_) == "running") count_failure(started.error());
     return fail(started.error());
@@ -147,34 +153,31 @@ Result<WriteLog::Ending> Tracking::finish() {
   if (ending) return ending;
   count_failure(ending.error());
   log_.reset();
-  return ending;
+  return fail(kLogFailed + ending.error());
 }
 
 bool Tracking::may_lack_disks() {
-  if (!notes_.has_loan) return false;
+  if (!loan_.is_out()) return false;
   const std::string state = run_state(monitor_);
   return state.empty() || state == "postmigrate";
 }
 
 bool Tracking::is_tidying_due() const {
   if (log_) return log_->trouble().has_value();
-  return (notes_.has_loan || covers_.may_exist()) && now() >= tidy_at_;
+  return (loan_.is_out() || covers_.may_exist()) && now() >= tidy_at_;
 }
 
-Result<libvirt::Handle> Tracking::await_idle_domain() {
-  Result<libvirt::Handle> domain = domain_.finder()();
-  if (domain && libvirt::has_job(*domain)) return fail("libvirt is busy with the domain");
-  const Result<> ended = domain ? WriteLog::await_end(monitor_) : Result<>();
-  return ended ? std::move(domain) : fail(ended.error());
+Result<> Tracking::await_idle_domain() {
+  const Result<IdleDomain> domain = ask_libvirt_();
+  return domain ? WriteLog::await_end(monitor_) : fail(domain.error());
 }
 
 Result<> Tracking::tidy() {
   end_log();
-  if (!notes_.has_loan && !covers_.may_exist()) return {};
+  if (!loan_.is_out() && !covers_.may_exist()) return {};
   tidy_at_ = now() + kBetweenTidyings;
-  const Result<libvirt::Handle> domain = await_idle_domain();
-  if (!domain) return fail(domain.error());
-  Result<> back = take_disks_back(*domain);
+  if (Result<> idle = await_idle_domain(); !idle) return idle;
+  Result<> back = take_disks_back();
   if (back) back = covers_.take_off();
   // Either the covers or the loan must be left, so that this is tried again.
   if (!back && !covers_.may_exist()) return back;
@@ -185,24 +188,20 @@ Result<> Tracking::tidy() {
 // For a log that was completed unasked. QEMU 10 does that only once somebody has stopped the VM,
 // which must stay stopped. QEMU 7.2 stops the VM itself if somebody raises its downtime limit, and
 // libvirt then knows of no reason for the pause.
-Result<> Tracking::take_disks_back(const libvirt::Handle& domain) {
+Result<> Tracking::take_disks_back() {
   const std::string state = run_state(monitor_);
   if (state.empty()) return fail("QEMU does not answer");
   // A reset turns the first into the second.
   if (state != "postmigrate" && state != "prelaunch") return {};
-  const Result<std::string> xml = libvirt::live_xml(domain);
-  if (!xml) return fail(xml.error());
-  if (Result<> fit = drives::check_fit_to_take_back(monitor_, *xml); !fit) return fit;
-  int shown = 0;
-  int reason = 0;
-  if (::virDomainGetState(domain.get(), &shown, &reason, 0) != 0) return libvirt::check(-1);
-  if (notes_.log_kind == LogKind::kBallasted) {
-    const bool by_itself = shown == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_UNKNOWN;
-    return by_itself ? monitor_.order("cont") : fail("it is suspended");
+  const Result<IdleDomain> shown = ask_libvirt_();
+  if (!shown) return fail(shown.error());
+  if (Result<> fit = drives::check_fit_to_take_back(monitor_, shown->xml); !fit) return fit;
+  if (kind_ == LogKind::kBallasted) {
+    return shown->is_paused_for_no_reason ? resume_() : fail("it is suspended");
   }
   // A VM that slept goes back to its sleep, and only from there can it be woken.
-  if (shown == VIR_DOMAIN_PMSUSPENDED) return monitor_.order("cont");
+  if (shown->is_asleep) return monitor_.order("cont");
   return monitor_.order("blockdev-set-active", {{"active", true}});
 }
 
-}  // namespace ferry::qemu::enrolled
+}  // namespace ferry::qemu

@@ -1,14 +1,13 @@
 #pragma once
 
 #include "io/memory/page_log.h"
-#include "programs/qemu/domain/domain.h"
-#include "programs/qemu/enrolled/disk_covers.h"
-#include "programs/qemu/enrolled/settings_loan.h"
+#include "programs/qemu/disks/disk_covers.h"
 #include "programs/qemu/writes/write_log.h"
+#include "wire/guest.pb.h"
 
-namespace ferry::qemu::enrolled {
+namespace ferry::qemu {
 
-// Keeps an enrolled VM's dirty bits, by the rules of `sweeps` in guest.proto.
+// Keeps a VM's dirty bits by QEMU's log, by the rules of `sweeps` in guest.proto.
 //
 // Until a Track protects pages, every page counts as written, and the agent goes by digests. So
 // QEMU's log runs only at the end of a move. A log that breaks is replaced by another, whose first
@@ -18,14 +17,47 @@ namespace ferry::qemu::enrolled {
 // comparison of a page and its clearing of that bit. A Stop with no finished log sets them all.
 class Tracking {
  public:
-  // What a log needs of its driver.
-  struct Source {
-    const BlockPlaces& places;
-    std::function<Result<>()> check_fit;  // the VM runs and could move, and its storage answers
+  // How finish() begins its reason. QEMU can't save a VM twice without running it, so the driver
+  // must then run it, and stop it afresh.
+  static constexpr const char* kLogFailed = "its last writes are unknown: ";
+
+  // Keeps QEMU's own MigrationSettings while a log has others. Both steps may be repeated, and need
+  // a QEMU that is not migrating.
+  class Loan {
+   public:
+    virtual ~Loan() = default;
+    virtual bool is_out() const = 0;
+    virtual Result<> take_out() = 0;
+    virtual Result<> repay() = 0;
   };
 
-  Tracking(const guest::Identity& identity, Domain& domain, Qmp& monitor, Notes& notes,
-           DiskCovers& covers);
+  // What libvirt shows. The question fails while libvirt has a job for the domain.
+  struct IdleDomain {
+    std::string xml;
+    bool is_asleep = false;
+    bool is_paused_for_no_reason = false;
+  };
+  using AskLibvirt = std::function<Result<IdleDomain>()>;
+
+  // The driver's, and they must outlive this.
+  struct Parts {
+    Qmp& monitor;
+    const LogKind& kind;
+    Loan& loan;
+    DiskCovers& covers;
+    AskLibvirt ask_libvirt;
+    std::function<Result<>()> resume;  // a VM that libvirt has as paused
+    int page_log_fd;
+    uint64_t pages;
+  };
+
+  // What each new log needs of its driver.
+  struct Source {
+    std::function<Result<>()> check_fit;  // the VM runs and could move, and its storage answers
+    std::function<Result<BlockPlaces>()> find_places;
+  };
+
+  explicit Tracking(Parts parts);
 
   Result<> obey(const wire::GuestCommand::Track& command, const Source& source);
   void turn_off();
@@ -54,14 +86,16 @@ class Tracking {
   void collect(migration::PageRange range);
   Result<bool> catch_up(const Source& source);
   Result<> start_log(const Source& source);
-  Result<libvirt::Handle> await_idle_domain();
-  Result<> take_disks_back(const libvirt::Handle& domain);
+  Result<> await_idle_domain();
+  Result<> take_disks_back();
 
-  Domain& domain_;
   Qmp& monitor_;
-  Notes& notes_;
+  const LogKind& kind_;
+  Loan& loan_;
   DiskCovers& covers_;
-  SettingsLoan loan_;
+  const AskLibvirt ask_libvirt_;
+  const std::function<Result<>()> resume_;
+  const int page_log_fd_;
   const uint64_t pages_;
 
   std::optional<memory::PageLog> page_log_;  // while the agent wants the bits kept
@@ -79,4 +113,4 @@ class Tracking {
   } failures_;
 };
 
-}  // namespace ferry::qemu::enrolled
+}  // namespace ferry::qemu

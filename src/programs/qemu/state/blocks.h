@@ -5,7 +5,7 @@
 #include "programs/qemu/links/qmp.h"
 #include "programs/qemu/writes/written_pages.h"
 
-namespace ferry::qemu::enrolled {
+namespace ferry::qemu {
 
 // Fails unless Ferry has been tested with this version of QEMU as a source that it did not start.
 // Nothing promises that the human monitor's words, or the saved stream, stay as they are.
@@ -44,4 +44,4 @@ class Blocks {
   bool has_footers_ = true;
 };
 
-}  // namespace ferry::qemu::enrolled
+}  // namespace ferry::qemu

@@ -1,12 +1,13 @@
-#include "programs/qemu/enrolled/disk_covers.h"
+#include "programs/qemu/disks/disk_covers.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include "io/memory/shared_file.h"
 
-namespace ferry::qemu::enrolled {
+namespace ferry::qemu {
 namespace {
 
 constexpr int kImageFdSet = 0xfe78;  // libvirt counts its own from zero
@@ -55,8 +56,8 @@ Result<> DiskCovers::put_on(const std::vector<std::string>& nodes) {
   if (nodes == covered_) return {};
   Result<> done = take_off();
   if (!done) return done;
-  notes_.covers = nodes.size();
-  done = notes_.write();
+  count_ = nodes.size();
+  done = note_();
   if (done) done = cover_disks(qemu_, nodes);
   if (done) covered_ = nodes;
   return done;
@@ -65,13 +66,13 @@ Result<> DiskCovers::put_on(const std::vector<std::string>& nodes) {
 Result<> DiskCovers::take_off() {
   if (!may_exist()) return {};
   covered_.clear();
-  for (uint64_t index = 0; index < notes_.covers; ++index) {
+  for (uint64_t index = 0; index < count_; ++index) {
     Result<> removed = qemu_.order("blockdev-del", {{"node-name", cover_name(index)}});
     if (!removed && !removed.error().starts_with("Failed to find node")) return removed;
   }
   std::ignore = qemu_.call("remove-fd", {{"fdset-id", kImageFdSet}});
-  notes_.covers = 0;
-  return notes_.write();
+  count_ = 0;
+  return note_();
 }
 
-}  // namespace ferry::qemu::enrolled
+}  // namespace ferry::qemu
