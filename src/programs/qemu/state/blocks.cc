@@ -57,10 +57,6 @@ std::vector<Mapped> read_system_view(const std::string& views) {
 // A device's block has the device's address before the name of its region.
 std::string region_of(const std::string& block) { return block.substr(block.rfind('/') + 1); }
 
-bool is_rom(const std::string& block) {
-  return block.starts_with("/rom@") || block.ends_with(".rom") || block == "isa-bios";
-}
-
 Result<Sample> read_by_monitor(Qmp& monitor, uint64_t guest_address) {
   Sample words{};
   const auto text =
@@ -178,15 +174,23 @@ std::string configuration_of(std::string_view machine) {
 
 }  // namespace
 
+bool is_rom(const std::string& block) {
+  return block.starts_with("/rom@") || block.ends_with(".rom") || block == "isa-bios";
+}
+
+bool is_qualified_version(int64_t major, int64_t minor) {
+  return std::ranges::count(kQualifiedVersions, fmt::format("{}.{}", major, minor)) > 0;
+}
+
 Result<> check_version(Qmp& monitor) {
   const Result<Json> answer = monitor.call("query-version");
   if (!answer) return fail(answer.error());
-  const std::string version =
-      fmt::format("{}.{}", number_at(*answer, "/qemu/major"), number_at(*answer, "/qemu/minor"));
-  if (std::ranges::count(kQualifiedVersions, version) > 0) return {};
+  const int64_t major = number_at(*answer, "/qemu/major");
+  const int64_t minor = number_at(*answer, "/qemu/minor");
+  if (is_qualified_version(major, minor)) return {};
   return fail(fmt::format(
-      "it runs under QEMU {}, and only {} is qualified for this: enrol it by `virsh migrate`",
-      version, fmt::join(kQualifiedVersions, " or ")));
+      "it runs under QEMU {}.{}, and only {} is qualified for this: enrol it by `virsh migrate`",
+      major, minor, fmt::join(kQualifiedVersions, " or ")));
 }
 
 Result<Blocks> Blocks::find(Qmp& monitor, pid_t qemu, const std::string& local_xml, Check check) {
@@ -233,6 +237,7 @@ Result<Blocks> Blocks::find(Qmp& monitor, pid_t qemu, const std::string& local_x
     } else {
       found.at(backend - backends.begin()) = {*address, block.bytes};
       names.at(backend - backends.begin()) = block.name;
+      blocks.in_image_.push_back({.name = block.name, .bytes = block.bytes, .address = *address});
     }
   }
   const Result<memory::ForeignLayout::Parts> parts = pad(found);
@@ -245,25 +250,42 @@ Result<Blocks> Blocks::find(Qmp& monitor, pid_t qemu, const std::string& local_x
   return blocks;
 }
 
-Result<std::string> Blocks::ram_section() const {
-  std::string sizes;
-  std::string pages;
-  uint64_t total = 0;
-  const std::string zeros(kPageBytes, 0);
+Result<BlockPlaces> Blocks::places_in(uint64_t address, uint64_t pages) const {
+  BlockPlaces places;
+  for (const RamBlock& block : in_image_) {
+    if (block.address < address || block.address + block.bytes > address + pages * kPageBytes) {
+      return fail(fmt::format("its memory '{}' lies outside its image", block.name));
+    }
+    const uint64_t first = (block.address - address) / kPageBytes;
+    places[block.name] = {first, first + block.bytes / kPageBytes};
+  }
+  return places;
+}
+
+Result<std::string> Blocks::ram_section(const KeptBlocks& kept) const {
+  std::vector<std::pair<std::string, std::string>> all(kept.begin(), kept.end());
   for (const RamBlock& block : others_) {
+    if (kept.contains(block.name)) continue;
     std::string bytes(block.bytes, 0);
     if (!memory::read_memory_of(qemu_, block.address, std::as_writable_bytes(std::span(bytes)))) {
       return fail_with_errno("can't read " + block.name);
     }
+    all.emplace_back(block.name, std::move(bytes));
+  }
+  std::string sizes;
+  std::string pages;
+  uint64_t total = 0;
+  const std::string zeros(kPageBytes, 0);
+  for (const auto& [name, bytes] : all) {
     total += bytes.size();
-    put_name(sizes, block.name);
+    put_name(sizes, name);
     put(sizes, bytes.size(), 8);
     put(sizes, 0, 8);  // its guest address, which is checked only for a block that is left out
     for (uint64_t offset = 0; offset < bytes.size(); offset += kPageBytes) {
       const std::string_view page = std::string_view(bytes).substr(offset, kPageBytes);
       const bool is_zero = page == zeros;
       put(pages, offset | (is_zero ? kZeros : kPage) | (offset > 0 ? kSameBlock : 0), 8);
-      if (offset == 0) put_name(pages, block.name);
+      if (offset == 0) put_name(pages, name);
       pages += page.substr(0, is_zero ? 1 : kPageBytes);
     }
   }
@@ -281,9 +303,10 @@ Result<std::string> Blocks::ram_section() const {
   return section;
 }
 
-Result<std::string> Blocks::make_stream(std::string_view machine, std::string_view devices) const {
+Result<std::string> Blocks::make_stream(std::string_view machine, std::string_view devices,
+                                        const KeptBlocks& kept) const {
   if (devices.size() <= kHeadBytes) return fail("QEMU wrote no state");
-  const Result<std::string> ram = ram_section();
+  const Result<std::string> ram = ram_section(kept);
   if (!ram) return ram;
   std::string stream(devices.substr(0, kHeadBytes));
   if (has_configuration_) stream += configuration_of(machine);

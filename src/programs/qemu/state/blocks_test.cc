@@ -94,6 +94,25 @@ TEST_F(BlocksTest, CarriesUnmappedBlocksWhoseAddressesAreListed) {
               testing::AllOf(HasSubstr(tables), HasSubstr(video)));
 }
 
+TEST_F(BlocksTest, CarriesAnUnmappedRomThatTheLogHasKept) {
+  answers["info ramblock"].as_string() += "0000:00:02.0/vga.rom 4 KiB 0x0 0x1000 0x1000\n";
+  const std::string rom(kPageBytes, 'r');
+  const KeptBlocks kept{{"0000:00:02.0/vga.rom", rom}};
+  EXPECT_THAT(find().value().make_stream("q35", "the devices", kept).value(),
+              testing::AllOf(HasSubstr("0000:00:02.0/vga.rom"), HasSubstr(rom)));
+}
+
+TEST_F(BlocksTest, PlacesItsBackendsInAnImageByTheirAddresses) {
+  const Blocks blocks = find().value();
+  const auto address = reinterpret_cast<uint64_t>(ram.data());
+  const migration::PageRange place =
+      blocks.places_in(address - 2 * kMiB, 1024).value().at("pc.ram");
+  EXPECT_EQ(place.begin, 512U);
+  EXPECT_EQ(place.end, 1024U);
+  EXPECT_THAT(blocks.places_in(address - 2 * kMiB, 1023).error(), HasSubstr("outside"));
+  EXPECT_THAT(blocks.places_in(address + kPageBytes, 1024).error(), HasSubstr("outside"));
+}
+
 TEST_F(BlocksTest, WritesNoConfigurationOrFooterForAMachineThatCannotReadThem) {
   const auto stream = [&] { return find().value().make_stream("pc", "its head, devices").value(); };
   EXPECT_THAT(stream(), testing::AllOf(HasSubstr("x-ignore-shared"), HasSubstr("\x10\x7e")));

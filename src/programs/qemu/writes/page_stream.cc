@@ -186,7 +186,14 @@ class Parser {
         return bytes_.refuse("it has a page that is in no block");
       }
       listener_.on_page(block_, word / kPageBytes);
-      bytes_.skip(form == kData ? kPageBytes : 1);
+      const std::span<char> room = listener_.room_for(block_, word / kPageBytes);
+      if (room.empty()) {
+        bytes_.skip(form == kData ? kPageBytes : 1);
+      } else if (form == kData) {
+        std::ranges::copy(bytes_.text(room.size()), room.begin());
+      } else {
+        std::ranges::fill(room, static_cast<char>(bytes_.number(1)));
+      }
     }
   }
 

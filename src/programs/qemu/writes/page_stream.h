@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 
-// Reads the stream of QEMU's own pre-copy as a list of pages. Their data is thrown away.
+// Reads the stream of QEMU's own pre-copy as a list of pages. Most of their data is thrown away.
 namespace ferry::qemu::page_stream {
 
 struct Block {
@@ -23,6 +23,8 @@ class Listener {
   virtual Result<> on_blocks(const std::vector<Block>& blocks) = 0;
   // The page is within that block.
   virtual void on_page(size_t block, uint64_t page) = 0;
+  // Where that page's data is to go, or nothing if it is of no use.
+  virtual std::span<char> room_for(size_t block, uint64_t page) = 0;
 };
 
 // Waits for some bytes, and gives their count, or zero at the stream's end.

@@ -109,7 +109,7 @@ Result<> Tracking::start_log(const Source& source) {
     Result<> ready = disks ? loan_.take_out() : fail(disks.error());
     if (ready) ready = covers_.put_on(*disks);
     if (!ready) return fail(ready.error());
-    return WriteLog::start(monitor_, kind_, *places);
+    return WriteLog::start(monitor_, kind_, *places, source.keeps);
   };
   Result<std::unique_ptr<WriteLog>> started = start();
   if (!started) {

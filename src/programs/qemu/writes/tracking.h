@@ -55,6 +55,7 @@ class Tracking {
   struct Source {
     std::function<Result<>()> check_fit;  // the VM runs and could move, and its storage answers
     std::function<Result<BlockPlaces>()> find_places;
+    KeepsBlock keeps;
   };
 
   explicit Tracking(Parts parts);

@@ -44,7 +44,8 @@ Result<Json> await_outcome(Qmp& monitor) {
 
 }  // namespace
 
-Result<std::unique_ptr<WriteLog>> WriteLog::start(Qmp& monitor, LogKind kind, BlockPlaces places) {
+Result<std::unique_ptr<WriteLog>> WriteLog::start(Qmp& monitor, LogKind kind, BlockPlaces places,
+                                                  KeepsBlock keeps) {
   Result<LogSocket> socket = LogSocket::open();
   if (!socket) return fail(socket.error());
   if (kind == LogKind::kAcknowledged &&
@@ -52,8 +53,8 @@ Result<std::unique_ptr<WriteLog>> WriteLog::start(Qmp& monitor, LogKind kind, Bl
              MSG_NOSIGNAL) != std::ssize(kNothingToReturn)) {
     return fail_with_errno("can't write to QEMU");
   }
-  auto log =
-      std::make_unique<WriteLog>(monitor, kind, std::move(places), std::move(socket->reading_end));
+  auto log = std::make_unique<WriteLog>(monitor, kind, std::move(places), std::move(keeps),
+                                        std::move(socket->reading_end));
   Result<> done = set_up_log(monitor, kind);
   if (done) done = monitor.give_fd("ferry-log", socket->writing_end.get());
   if (done) done = monitor.order("migrate", {{"uri", "fd:ferry-log"}});
@@ -66,12 +67,12 @@ Result<> WriteLog::await_end(Qmp& monitor) {
   return outcome ? Result<>() : fail(outcome.error());
 }
 
-WriteLog::WriteLog(Qmp& monitor, LogKind kind, BlockPlaces places, Fd socket)
+WriteLog::WriteLog(Qmp& monitor, LogKind kind, BlockPlaces places, KeepsBlock keeps, Fd socket)
     : monitor_(monitor),
       kind_(kind),
       longest_round_(longest_round(places)),
       socket_(std::move(socket)),
-      pages_(std::move(places)),
+      pages_(std::move(places), std::move(keeps)),
       reading_(std::async(std::launch::async, [this] { return read(); })) {}
 
 WriteLog::~WriteLog() {
@@ -173,7 +174,8 @@ Result<WriteLog::Ending> WriteLog::finish(Duration patience) {
   if (text_at(*outcome, "/status") != "completed") return give_up("QEMU can't save the VM");
   if (!has_listed_all()) return give_up("QEMU has left pages out of its list");
   const Time by_qemu = reading.ended_at - number_at(*outcome, "/downtime") * 1ms;
-  return Ending{*reading.devices, is_ballasted ? std::max(asked_at, by_qemu) : asked_at};
+  return Ending{*reading.devices, is_ballasted ? std::max(asked_at, by_qemu) : asked_at,
+                pages_.kept()};
 }
 
 // Not by `migrate_cancel`, which could hit a migration that somebody has begun since ours failed.

@@ -23,13 +23,15 @@ class WriteLog {
   struct Ending {
     std::string devices;  // their state, in the form of xen-save-devices-state
     Time stopped_at;
+    KeptBlocks kept;
   };
 
-  static Result<std::unique_ptr<WriteLog>> start(Qmp& monitor, LogKind kind, BlockPlaces places);
+  static Result<std::unique_ptr<WriteLog>> start(Qmp& monitor, LogKind kind, BlockPlaces places,
+                                                 KeepsBlock keeps = {});
   // Waits a few seconds for QEMU's migration, if any, to be over. It may be an earlier process's.
   static Result<> await_end(Qmp& monitor);
 
-  WriteLog(Qmp& monitor, LogKind kind, BlockPlaces places, Fd socket);
+  WriteLog(Qmp& monitor, LogKind kind, BlockPlaces places, KeepsBlock keeps, Fd socket);
   WriteLog(const WriteLog&) = delete;
   ~WriteLog();
 

@@ -113,5 +113,21 @@ TEST_F(WriteLogTest, MakesQemuFailAtOnceIfItCannotReadTheStream) {
   EXPECT_NE(errno, ETIMEDOUT);
 }
 
+TEST(WrittenPagesTest, KeepsTheLatestDataOfTheBlocksThatAreWanted) {
+  TestingStream stream;
+  stream.begin({{"ram", kPageBytes}, {"a.rom", 2 * kPageBytes}, {"video", kPageBytes}});
+  stream.list({{"ram", 0, true}, {"a.rom", 0, true}, {"video", 0, true}});
+  // The second page has data at first, and is then filled with sevens.
+  stream.put(TestingStream::kPart, 1).put(TestingStream::kRam, 4);
+  stream.put(kPageBytes + 8, 8).name("a.rom").add(std::string(kPageBytes, 'x'));
+  stream.put(kPageBytes + 0x22, 8).put(7, 1).put(0x10, 8).close(TestingStream::kRam);
+  const std::string text = stream.end({}, "devices").take();
+  const BlockPlaces places{{"ram", {0, 1}}};
+  WrittenPages pages(places, [](const std::string& name) { return name == "a.rom"; });
+  ASSERT_TRUE(page_stream::read_all(page_stream::reader_of(text, 1000), pages));
+  ASSERT_EQ(pages.kept().size(), 1U);
+  EXPECT_EQ(pages.kept().at("a.rom"), std::string(kPageBytes, '\x10') + std::string(kPageBytes, 7));
+}
+
 }  // namespace
 }  // namespace ferry::qemu

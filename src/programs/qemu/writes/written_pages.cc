@@ -8,6 +8,8 @@
 namespace ferry::qemu {
 namespace {
 
+constexpr uint64_t kMostKeptBytes = 64 * kMiB;  // what a guest's whole state may take
+
 uint64_t end_of(const BlockPlaces& places) {
   uint64_t end = 0;
   for (const auto& [name, place] : places) end = std::max(end, place.end);
@@ -16,8 +18,9 @@ uint64_t end_of(const BlockPlaces& places) {
 
 }  // namespace
 
-WrittenPages::WrittenPages(BlockPlaces places)
+WrittenPages::WrittenPages(BlockPlaces places, KeepsBlock keeps)
     : places_(std::move(places)),
+      keeps_(std::move(keeps)),
       end_(end_of(places_)),
       written_(migration::words_for(end_)),
       was_listed_(end_) {
@@ -33,7 +36,23 @@ Result<> WrittenPages::on_blocks(const std::vector<page_stream::Block>& blocks) 
     }
     first_pages_[block - blocks.begin()] = place.begin;
   }
+  rooms_.resize(blocks.size());
+  uint64_t left = kMostKeptBytes;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const page_stream::Block& block = blocks[index];
+    if (!keeps_ || !keeps_(block.name)) continue;
+    if (block.bytes > left) return fail("its ROMs are too large");
+    left -= block.bytes;
+    std::string& bytes = kept_[block.name];
+    bytes.resize(block.bytes);
+    rooms_[index] = {bytes.data(), bytes.size()};
+  }
   return {};
+}
+
+std::span<char> WrittenPages::room_for(size_t block, uint64_t page) {
+  const std::span<char> whole = rooms_[block];
+  return whole.empty() ? whole : whole.subspan(page * kPageBytes, kPageBytes);
 }
 
 void WrittenPages::on_page(size_t block, uint64_t page) {
