@@ -43,8 +43,9 @@ void fuzz(Input& input) {
     text.replace(at, lost, input.some());
   }
 
-  qemu::WrittenPages pages(
-      {{"first", {0, kNodePages}}, {"second", {kSecondNode, kSecondNode + kNodePages}}});
+  qemu::WrittenPages pages(qemu::BlockPlaces{{"first", {0, kNodePages}},
+                                             {"second", {kSecondNode, kSecondNode + kNodePages}}},
+                           [](const std::string& name) { return name != "first"; });
   const Result<std::string> devices =
       qemu::page_stream::read_all(qemu::page_stream::reader_of(text, most), pages);
   uint64_t dirty = 0;

@@ -277,6 +277,13 @@ Result<> Domain::suspend() const {
   });
 }
 
+Result<> Domain::resume_paused() const {
+  return within_patience([find = finder()]() -> Result<> {
+    const Result<libvirt::Handle> domain = find();
+    return domain ? libvirt::check(::virDomainResume(domain->get())) : fail(domain.error());
+  });
+}
+
 // virDomainResume() needs a domain that is paused before its job begins. But libvirt also resumes
 // a running one after a dump that was to end in a reset, even if it could not stop that domain. It
 // resets only after a dump that worked, and neither this path nor this format can.

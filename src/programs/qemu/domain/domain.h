@@ -81,6 +81,7 @@ class Domain {
   Result<Description> lock();
   Result<> await_state(virDomainState state) const;
   Result<> suspend() const;
+  Result<> resume_paused() const;
   // Has libvirt do its part of a resume, for a domain that it takes for running once `wake` has
   // been called. Only its `cont` shows that it has. Returns the reason, in case that did not come.
   std::string resume(const std::function<void()>& wake) const;

@@ -110,7 +110,7 @@ Result<> Ram::track_writes(const wire::GuestCommand::Track& command,
                            const std::function<Result<>()>& drain) {
   if (!tracker_) return fail(tracker_.error());
   if (is_awaiting_pages()) return fail("the VM is still missing pages");
-  sampler_->stop();
+  stop_sampling();
   restored_bytes_ = 0;
   memory::WriteTracker::Advise advise;
   if (image_is_huge_) {

@@ -47,6 +47,7 @@ class Ram {
   // again.
   Result<> start_sampling();
   bool sample_accesses();
+  void stop_sampling() { sampler_->stop(); }
 
   // Pages that arrived or were tracked one by one are mapped one by one, which slows the VM. This
   // restores some of its huge mappings, and says whether any are left to do.

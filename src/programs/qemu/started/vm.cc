@@ -17,6 +17,8 @@
 namespace ferry::qemu {
 namespace {
 
+constexpr const char* kNoLogWhileSuspended =
+    "it is suspended, and QEMU's dirty log needs a VM that runs";
 constexpr Duration kTimeToFailAgain = 100ms;
 constexpr int64_t kNoBandwidthLimit = int64_t{1} << 40;
 constexpr int64_t kLongestDowntimeMs = 2'000'000;
@@ -41,6 +43,7 @@ Vm::Vm(Dock& dock, Process& qemu, Qmp monitor, Domain& domain, guest::Identity i
 Participants Vm::participants() {
   const auto xml_while_without_disks = [this]() -> std::optional<std::string> {
     if (saved_state_ && taken_back_ != TakenBack::kAll) return saved_xml_;
+    if (!saved_state_ && logged_->tracking().may_lack_disks()) return offered_xml_;
     return std::nullopt;
   };
   Participants all = list_participants({
@@ -102,6 +105,10 @@ Result<> Vm::attach() {
     status.set_samples_on_request(true);
     status.set_sweeps(true);
   });
+  logged_.emplace(qmp_, domain_,
+                  LoggedWrites::Qemu{qemu_.pid(), arguments.value_or(""), ram_->address(),
+                                     identity_.shape.pages});
+  choose_tracker();
   return {};
 }
 
@@ -164,6 +171,9 @@ Result<> Vm::run() {
   if (before == Status::LOADED) ram_->allow_huge_mappings_if_whole();
   // A command of libvirt's may have waited. One that found the disks given up would end QEMU.
   if (is_handed_over(from)) std::ignore = qemu_.set_hearing(Request::kListenToUs);
+  // libvirt must not find the log's settings, and is unlocked before the VM runs if it has leases.
+  logged_->tracking().end_log();
+  if (saved_state_) std::ignore = logged_->tracking().tidy_in_handover();
   const bool claims = libvirt_.has_released_leases();
   // A suspended VM is ours again, but stays as it is.
   Result<> resumed = status().suspended()        ? take_disks_back()
@@ -175,6 +185,7 @@ Result<> Vm::run() {
   if (resumed) libvirt_.end_sleep(status().suspended());
   if (status().suspended()) record_.on_suspended(unix_time());
   libvirt_.on_run();
+  if (resumed) std::ignore = logged_->tracking().tidy_in_handover();
   std::ignore = leave_ram_out(false);
   if (resumed) std::ignore = handover_.undo(Undo::kDisksBack);
   if (resumed || !saved_state_) libvirt_.unlock();
@@ -231,6 +242,9 @@ wire::GuestStatus Vm::status() const {
   status.set_run(shown_as(state));
   if (state == State::kShutDown) status.set_ending(**ending_);  // which no longer changes
   status.set_hung(hung);
+  if (status.suspended() && status.has_no_hybrid() && status.no_hybrid().empty()) {
+    status.set_no_hybrid(kNoLogWhileSuspended);
+  }
   status.set_powered_off(shut_down_at_.load() < now() - kTimeForLibvirtToEndIt);
   if (const std::string found = domain_.obstacles(); !found.empty()) status.set_unmovable(found);
   domain_.tell_needs(status);

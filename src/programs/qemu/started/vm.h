@@ -8,6 +8,7 @@
 #include "programs/qemu/links/qmp.h"
 #include "programs/qemu/started/dock.h"
 #include "programs/qemu/started/libvirt_view.h"
+#include "programs/qemu/started/logged_writes.h"
 #include "programs/qemu/started/ram.h"
 #include "programs/qemu/state/clock_keeper.h"
 #include "programs/qemu/state/ending.h"
@@ -95,7 +96,19 @@ class Vm final : public Driver {
   Result<> check_blockers();
   Result<> hand_over();
   Result<> hold_saved(uint64_t resets_before);
-  Result<> save(const Description& description);
+  Result<> prepare_to_save(bool& by_log);
+  Result<> save(const Description& description, bool by_log);
+  Result<> save_by_migration(const Description& description, const Fd& state);
+  Result<> save_by_log(const Description& description, const Fd& state);
+
+  // vm_writes.cc
+  Result<> check_kernel_tracks() const;
+  void choose_tracker();
+  void tell_of_tracking();
+  Result<> track_by_kernel(const wire::GuestCommand::Track& command);
+  Result<> track_by_log(const wire::GuestCommand::Track& command);
+  bool is_executing() const;
+  void tend_log();
 
   // vm_destination.cc
   Result<> prepare_to_load();
@@ -122,8 +135,10 @@ class Vm final : public Driver {
   LibvirtView libvirt_;
   RunRecord record_;
   ClockKeeper clock_;
-  SourceFacts facts_;  // at the last offer
+  SourceFacts facts_;        // at the last offer
+  std::string offered_xml_;  // at the last offer
   std::optional<Ram> ram_;
+  std::optional<LoggedWrites> logged_;
   Fd userfaultfd_;  // of the QEMU in which the VM arrived. Each new agent asks for it
   std::optional<std::string> move_before_revert_;
   OpenedFiles opened_;
@@ -153,6 +168,7 @@ class Vm final : public Driver {
   Duration rebooted_at_{};  // Unix time
   Time powers_off_by_;      // if it heeds its power button
   Time ping_at_;
+  Time choose_at_;                                    // its tracker
   std::atomic<Time> unanswered_since_ = Time::max();  // of a ping
   std::atomic<Time> shut_down_at_ = Time::max();      // until libvirt ends or resets QEMU
   std::atomic<bool> was_awaiting_pages_ = false;

@@ -8,7 +8,6 @@
 #include "programs/qemu/started/vm.h"
 #include "programs/qemu/state/savable.h"
 #include "programs/qemu/state/trailer.h"
-#include "wire/nesting.h"
 
 namespace ferry::qemu {
 
@@ -55,9 +54,16 @@ Result<std::string> Vm::describe() {
   if (const Result<bool> due = admit(Command::kDescribe); !due) return fail(due.error());
   const bool is_held = is_frozen(state_);
   clock_.read_soon();
+  const auto look = [&](Description&) -> Result<> {
+    if (is_held) return {};
+    logged_->tracking().begin_move();
+    const bool may_tidy = state_ == State::kRunning && !saved_state_;
+    const Result<> tidied = may_tidy ? logged_->tracking().tidy() : fail("the VM is stopped");
+    return logged_->may_have_covers() ? tidied : note_opened_files();
+  };
   Result<Description> description = handover_.offer(
       {
-          .look = [&](Description&) { return is_held ? Result<>() : note_opened_files(); },
+          .look = look,
           .describe = [&](Description&) { return is_held ? Result<>() : check_blockers(); },
           .remember =
               [&](Description&) {
@@ -67,6 +73,7 @@ Result<std::string> Vm::describe() {
       },
       is_held);
   if (!description) return fail(description.error());
+  offered_xml_ = description->live;
   description->facts = facts_.text();
   return description->text();
 }
@@ -76,30 +83,17 @@ Result<> Vm::sample() {
   return due ? ram_->start_sampling() : fail(due.error());
 }
 
-Result<> Vm::track(const wire::GuestCommand::Track& command) {
-  const Result<bool> due = admit(command.on() ? Command::kTrack : Command::kUntrack);
-  if (!due) return fail(due.error());
-  Result<> done;
-  if (command.on()) {
-    // QEMU drains every disk before a transaction, even an empty one.
-    const auto drain = [&] {
-      return qmp_.order("transaction", {{"actions", boost::json::array()}});
-    };
-    done = status().may_run_vms() ? fail(wire::kMayRunVms) : domain_.check_tracking();
-    if (done) done = ram_->track_writes(command, drain);
-  } else {
-    ram_->stop_tracking();
-  }
-  change_status([&](Status& status) { status.set_tracking(ram_->is_tracking()); });
-  return done;
-}
-
 Result<Fd> Vm::stop(const wire::GuestCommand::Stop& /*command*/) {
   std::ignore = qmp_.read_events();
   const Result<bool> due = admit(Command::kStop);
   if (!due) return fail(due.error());
   const bool was_running = state_ == State::kRunning;
-  if (const Result<> stopped = *due ? hand_over() : Result<>(); !stopped) {
+  Result<> stopped = *due ? hand_over() : Result<>();
+  if (!stopped && was_running && stopped.error().starts_with(Tracking::kLogFailed) && run()) {
+    std::ignore = domain_.describe();  // which waits until the lock is free
+    if (state_ == State::kRunning) stopped = hand_over();
+  }
+  if (!stopped) {
     if (was_running) std::ignore = run();
     if (!saved_state_ && !is_handed_over(state_)) libvirt_.unlock();
     return fail(stopped.error());
@@ -110,24 +104,34 @@ Result<Fd> Vm::stop(const wire::GuestCommand::Stop& /*command*/) {
 Result<> Vm::hand_over() {
   if (was_reverted_in_move()) return fail(kChangedSinceOffer);
   const auto is_suspended = [this] { return status().suspended(); };
+  bool by_log = logged_->tracking().hurry();
   uint64_t resets = 0;
   const auto save_once = [&](Description& description) {
     apply(Event::kSaveBegan);
     resets = resets_;
     // QEMU can't save a VM twice without running it, so a suspended VM keeps its first state.
-    return saved_state_ ? give_disks_up() : save(description);
+    return saved_state_ ? give_disks_up() : save(description, by_log);
   };
   const Result<Description> stopped = handover_.stop({
       // From here on libvirt's commands wait, since one could undo the checks that follow, or find
       // the disks given up.
       .lock = [&](Description&) { return libvirt_.lock(is_suspended); },
-      .compare = [&](Description&) { return check_blockers(); },
+      .compare = [&](Description&) { return prepare_to_save(by_log); },
       .save = save_once,
       .hold = [&](Description&) { return hold_saved(resets); },
   });
   if (stopped) return {};
   apply(Event::kSaveFailed);  // which means nothing before kSaveBegan
   return fail(stopped.error());
+}
+
+// A log that has completed as it was ended is a blocker. Without a log, the save needs QEMU's own
+// settings back.
+Result<> Vm::prepare_to_save(bool& by_log) {
+  by_log = by_log && is_executing();
+  if (!by_log) logged_->tracking().end_log();
+  if (Result<> free = check_blockers(); !free) return free;
+  return logged_->tracking().tidy_in_handover();
 }
 
 Result<> Vm::hold_saved(uint64_t resets_before) {
@@ -137,15 +141,14 @@ Result<> Vm::hold_saved(uint64_t resets_before) {
   if (!saved_state_ || resets_ != resets_before) {
     return fail("the VM was reset or resumed as it stopped");
   }
-  ram_->collect_writes();  // saving has drained the disks
+  // Saving has drained the disks.
+  logged_->tracking().is_on() ? logged_->tracking().collect_writes() : ram_->collect_writes();
   return {};
 }
 
 // QEMU's migration stops the vCPUs itself, as late as it can. It then drains the disks, and gives
 // up their locks.
-Result<> Vm::save(const Description& description) {
-  Fd state(::memfd_create("ferry-state", MFD_CLOEXEC));
-  if (!state) return fail_with_errno("can't make a file for the VM's state");
+Result<> Vm::save_by_migration(const Description& description, const Fd& state) {
   StateCollector collector;
   const Result<Fd> socket = is_qemu_10_ ? collector.start(state) : Fd();
   if (!socket) return fail(socket.error());
@@ -165,7 +168,19 @@ Result<> Vm::save(const Description& description) {
     const std::string detail = text_at(outcome, "/error-desc");
     return fail("QEMU can't save the VM: " + (detail.empty() ? saved.error() : detail));
   }
-  if (const Result<> whole = collector.finish(); !whole) return whole;
+  return collector.finish();
+}
+
+Result<> Vm::save_by_log(const Description& description, const Fd& state) {
+  const Result<std::string> stream = logged_->finish(description.live);
+  return stream ? write_stream(state, *stream) : fail(stream.error());
+}
+
+Result<> Vm::save(const Description& description, bool by_log) {
+  Fd state(::memfd_create("ferry-state", MFD_CLOEXEC));
+  if (!state) return fail_with_errno("can't make a file for the VM's state");
+  Result<> saved = by_log ? save_by_log(description, state) : save_by_migration(description, state);
+  if (!saved) return saved;
   if (state_ == State::kStopping && !status().suspended()) return fail("the VM runs again");
 
   // It may have panicked since the last check. To run it, on either host, would hide that.

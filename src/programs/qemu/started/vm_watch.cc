@@ -101,6 +101,7 @@ Result<Duration> Vm::tend() {
   if (is_handed_over(state_) && !memory::ControlBlock::may_have_left(guest::kControlBlockFd)) {
     return kIntervalBeforeCommit;
   }
+  tend_log();
   if (state_ != State::kRunning) return kIdleInterval;
   flush_if_wanted();
   if (now() >= ping_at_) ping();
@@ -153,8 +154,10 @@ void Vm::ping() {
   handover_.tend();
   libvirt_.tend(status().suspended(), /*has_all_pages=*/!was_awaiting_pages_);
   // The VM stands still while QEMU lists its files, so that is asked only after a change.
-  const std::string drives = drives::summary(qmp_, domain_.disk_watch().has_doubts());
-  if (std::exchange(drives_, drives) != drives) std::ignore = note_opened_files();
+  if (!logged_->may_have_covers()) {
+    const std::string drives = drives::summary(qmp_, domain_.disk_watch().has_doubts());
+    if (std::exchange(drives_, drives) != drives) std::ignore = note_opened_files();
+  }
   unanswered_since_ = Time::max();
   ping_at_ = now() + kPingInterval;
 }

@@ -76,6 +76,11 @@ Result<bool> is_ram_first_and_alone(Qmp& monitor) {
 
 }  // namespace
 
+LogKind best_log_kind(int64_t major_version, bool has_kvm) {
+  if (major_version >= kFirstWithAcknowledgement) return LogKind::kAcknowledged;
+  return has_kvm ? LogKind::kBallasted : LogKind::kLosesWrites;
+}
+
 Result<LogKind> find_log_kind(Qmp& monitor, std::string_view arguments) {
   if (arguments.find("free-page-hint") != std::string_view::npos) return LogKind::kSkipsFreePages;
   const Result<Json> version = monitor.call("query-version");
@@ -83,10 +88,9 @@ Result<LogKind> find_log_kind(Qmp& monitor, std::string_view arguments) {
   const Result<Json> kvm = monitor.call("query-kvm");
   if (!kvm) return fail(kvm.error());
   const bool is_emulated = !flag_at(*kvm, "/enabled");
-  if (number_at(*version, "/qemu/major") < kFirstWithAcknowledgement) {
-    return is_emulated ? LogKind::kLosesWrites : LogKind::kBallasted;
-  }
-  const Result<bool> is_sound = is_emulated ? is_ram_first_and_alone(monitor) : true;
+  const LogKind best = best_log_kind(number_at(*version, "/qemu/major"), !is_emulated);
+  if (best != LogKind::kAcknowledged || !is_emulated) return best;
+  const Result<bool> is_sound = is_ram_first_and_alone(monitor);
   if (!is_sound) return fail(is_sound.error());
   return *is_sound ? LogKind::kAcknowledged : LogKind::kLosesWrites;
 }
@@ -100,6 +104,8 @@ std::string why_unusable(LogKind kind) {
       return "it runs without KVM, and its emulator's dirty log misses writes";
     case LogKind::kSkipsFreePages:
       return "its balloon has free page hinting, which takes pages out of QEMU's dirty log";
+    case LogKind::kUntried:
+      return "Ferry has not been tested with the dirty log of its version of QEMU";
     default:
       return "its QEMU has yet to say whether it can track its writes";
   }

@@ -19,8 +19,11 @@ enum class LogKind : uint32_t {
   kBallasted,
   kLosesWrites,     // QEMU 7.2's emulator, or QEMU 10's with several blocks of RAM
   kSkipsFreePages,  // a balloon with free page hinting
+  kUntried,         // a version of QEMU that Ferry has not been tested with
 };
 
+// The best that such a QEMU has. A VM's own shape may still rule it out.
+LogKind best_log_kind(int64_t major_version, bool has_kvm);
 // `arguments` is QEMU's command line.
 Result<LogKind> find_log_kind(Qmp& monitor, std::string_view arguments);
 // Empty if that log can be used.

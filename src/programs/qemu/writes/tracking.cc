@@ -185,6 +185,15 @@ Result<> Tracking::tidy() {
   return back ? repaid : back;
 }
 
+Result<> Tracking::tidy_in_handover() {
+  if (!loan_.is_out() && !covers_.may_exist()) return {};
+  if (Result<> over = log_ ? Result<>() : WriteLog::await_end(monitor_); !over) return over;
+  // Only tidy() takes the disks back, and only while something is left for it to do.
+  if (covers_.may_exist() && may_lack_disks()) return fail("QEMU has given its disks up");
+  if (Result<> bare = covers_.take_off(); !bare) return bare;
+  return log_ ? Result<>() : loan_.repay();
+}
+
 // For a log that was completed unasked. QEMU 10 does that only once somebody has stopped the VM,
 // which must stay stopped. QEMU 7.2 stops the VM itself if somebody raises its downtime limit, and
 // libvirt then knows of no reason for the pause.

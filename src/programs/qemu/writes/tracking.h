@@ -62,6 +62,7 @@ class Tracking {
 
   Result<> obey(const wire::GuestCommand::Track& command, const Source& source);
   void turn_off();
+  bool is_on() const { return page_log_.has_value(); }
   // An agent that asks for an offer begins again with digests.
   void begin_move();
   void tell(wire::GuestStatus& status) const;
@@ -80,6 +81,9 @@ class Tracking {
   // is due again if it fails.
   bool is_tidying_due() const;
   Result<> tidy();
+  // The same for a handover in which QEMU reads none of libvirt's commands, so that the disks need
+  // no covers. A log that still runs keeps its settings.
+  Result<> tidy_in_handover();
 
  private:
   std::string why_no_log() const;
