@@ -85,13 +85,12 @@ def _bring_under_ferry(rig, guest):
 
 
 def enrol(rig):
-    """The first move is in hybrid mode on any host, and the second if both have been qualified."""
+    """Both moves are in hybrid mode, on any host."""
     guest = _guest(rig)
     guest.serve()
     _bring_under_ferry(rig, guest)
-    way_back = "hybrid" if rig.is_qualified() else "postcopy"
-    for source, destination, mode in ("h1", "h2", "hybrid"), ("h2", "h1", way_back):
-        guest.evacuate_through_a_cut(source, destination, mode)
+    for source, destination in ("h1", "h2"), ("h2", "h1"):
+        guest.evacuate_through_a_cut(source, destination, "hybrid")
         guest.check()
         guest.check_host(destination)
         _check_shape(rig, source, destination)

@@ -23,7 +23,7 @@ def _check_that_a_copy_is_refused(rig):
 
 
 def evacuate(rig):
-    """If both hosts have been qualified, the guest then goes back in hybrid mode."""
+    """The guest then goes back in hybrid mode."""
     guest = Guest(rig, "web", "10.88.0.1/16")
     guest.make_disk()
     (xml := rig.folder / "web.xml").write_text(guest.domain().replace(" cache='none'", ""))
@@ -35,20 +35,19 @@ def evacuate(rig):
     guest.evacuate_through_a_cut("h1", "h2", "postcopy")
     guest.check()
     guest.check_host("h2")
-    if rig.is_qualified():
-        guest.evacuate_through_a_cut("h2", "h1", "hybrid")
-        guest.check()
+    guest.evacuate_through_a_cut("h2", "h1", "hybrid")
+    guest.check()
     guest.delete()
 
 
 def nest(rig):
-    """A guest that could run VMs moves by post-copy, even between qualified hosts."""
+    """A guest that could run VMs moves in hybrid mode by default, by QEMU's dirty log."""
     guest = Guest(rig, "nest", "10.88.0.3/16")
     guest.make_disk()
     (xml := rig.folder / "nest.xml").write_text(guest.domain(svm="require"))
     print(rig.ferry("vm", "create", "nest", "--domain", xml, "--host", "h1"), flush=True)
     guest.await_boot()
     guest.serve()
-    guest.evacuate_through_a_cut("h1", "h2", "postcopy", names_mode=False)
+    guest.evacuate_through_a_cut("h1", "h2", "hybrid", names_mode=False)
     guest.check()
     guest.delete()

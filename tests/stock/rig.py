@@ -98,9 +98,6 @@ class Rig:
             raise LabError(f"ferry {' '.join(map(str, words))}: {done.stdout}{done.stderr}")
         return done.stdout if check else done.stdout + done.stderr
 
-    def is_qualified(self):
-        return "post-copy only" not in self.shell("h2", "runuser -u ferry-agent ferry doctor")
-
     def start_job(self, *words):
         return self.ferry(*words, "--detach", "--key", uuid.uuid4().hex).strip()
 

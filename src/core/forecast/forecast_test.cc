@@ -152,6 +152,26 @@ TEST(Forecast, GivesEachRealVmTheModeThatItWillGet) {
   EXPECT_EQ(split_s(unqualified, "foreign_qemu: true no_hybrid: ''", by_default), hybrid);
 }
 
+TEST(Forecast, GivesASecondMoveHybridModeOnHostsThatHaveQemusLog) {
+  // In a roll of two hosts, one of their two guests has to move twice.
+  const auto split_s = [](const std::string& host) {
+    return predict_text(R"(
+        hosts { id: "a" memory_mib: 16000 hypervisor_kind: "kvm" }
+        hosts { id: "b" memory_mib: 16000 hypervisor_kind: "kvm" }
+        vms { id: "web" host: "a" memory_mib: 8000 machine {} no_hybrid: "" }
+        vms { id: "db" host: "b" memory_mib: 8000 machine {} no_hybrid: "" }
+        host_link_mbit: 800 patch_s: 100 default_mode: hybrid
+        hypervisors { key: "kvm" value { qemu_version: "9" )" +
+                        host + " } }")
+        .value()
+        .split_s()
+        .mean();
+  };
+  const std::string unqualified = "no_hybrid: 'it is not qualified'";
+  EXPECT_GT(split_s(unqualified), split_s(""));
+  EXPECT_EQ(split_s(unqualified + " has_dirty_log: true"), split_s(""));
+}
+
 TEST(Forecast, CountsOnNoRoomInAClosedHost) {
   const std::string fleet = R"(
       hosts { id: "a" memory_mib: 100 } vms { id: "vm" host: "a" memory_mib: 80 }

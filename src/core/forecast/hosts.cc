@@ -43,6 +43,15 @@ api::Rules with_notices_run_for(Duration time, api::Rules rules) {
   return rules;
 }
 
+// A guest's own `no_hybrid` on its next host. It keeps its CPU, but gets that host's QEMU and
+// process.
+std::optional<std::string> after_move(const std::optional<std::string>& no_hybrid,
+                                      const wire::Hypervisor& host) {
+  if (host.has_dirty_log()) return "";
+  if (no_hybrid && no_hybrid->starts_with(wire::kMayRunVms)) return no_hybrid;
+  return std::nullopt;
+}
+
 }  // namespace
 
 Hosts::Hosts(const CellLayout& cell, const api::Rules& rules, Listener listener, uint64_t seed,
@@ -128,8 +137,7 @@ void Hosts::end_move(Index index, wire::Outcome::Result result) {
     note_news(side);
   }
   const bool moved = result == wire::Outcome::COMPLETED;
-  // A guest keeps its CPU, but arrives in a QEMU and a process of its destination's.
-  if (moved && guest.no_hybrid != wire::kMayRunVms) guest.no_hybrid.reset();
+  if (moved) guest.no_hybrid = after_move(guest.no_hybrid, guest.destination->self.hypervisor());
   guest = {.spec = guest.spec,
            .host = moved ? guest.destination : guest.host,
            .generation = guest.generation + moved,

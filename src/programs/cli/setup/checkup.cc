@@ -174,7 +174,8 @@ Finding check_real_vms(const ConfigFile& agent) {
     if (::if_nametoindex(bridge.c_str()) != 0) continue;
     return {Finding::kWarning, check, detail + ", but a bridge in vm-bridges does not exist"};
   }
-  if (const std::string why = text(*host, "no_hybrid"); !why.empty()) {
+  if (const std::string why = text(*host, "no_hybrid");
+      !why.empty() && !flag(*host, "has_dirty_log")) {
     return {Finding::kWarning, check, detail + ", in post-copy only: " + why};
   }
   if (!flag(*host, "kvm")) {

@@ -17,6 +17,8 @@
 #include "programs/qemu/checks/qualification.h"
 #include "programs/qemu/links/domain_xml.h"
 #include "programs/qemu/links/libvirt.h"
+#include "programs/qemu/state/blocks.h"
+#include "programs/qemu/writes/migration_settings.h"
 #include "wire/machine.h"
 
 namespace ferry::qemu {
@@ -86,8 +88,11 @@ Result<> ask_libvirt(const HostSettings& settings, wire::Hypervisor& host) {
 
   unsigned long version = 0;
   ::virConnectGetVersion(connection->get(), &version);
-  host.set_qemu_version(
-      fmt::format("{}.{}.{}", version / 1'000'000, version / 1000 % 1000, version % 1000));
+  const auto major = static_cast<int64_t>(version / 1'000'000);
+  const auto minor = static_cast<int64_t>(version / 1000 % 1000);
+  host.set_qemu_version(fmt::format("{}.{}.{}", major, minor, version % 1000));
+  host.set_has_dirty_log(is_qualified_version(major, minor) &&
+                         why_unusable(best_log_kind(major, host.kvm())).empty());
   return {};
 }
 

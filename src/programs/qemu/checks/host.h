@@ -17,7 +17,7 @@ constexpr const char* kSanlockRisk = "the risk 'sanlock'";
 // Tries the rights that a VM needs, and asks libvirt what it offers.
 wire::Hypervisor describe_host(const HostSettings& settings);
 
-// Is every write of a VM seen on this host, as a hybrid move needs?
+// Does this host's kernel see every write of a VM? If not, a hybrid move needs QEMU's dirty log.
 Result<> check_tracking(const HostSettings& settings, bool kvm);
 
 // The user that libvirt runs QEMU as.

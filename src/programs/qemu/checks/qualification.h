@@ -1,7 +1,8 @@
 #pragma once
 
-// Hybrid mode is right only if the kernel sees every write to a VM's memory. Under KVM that depends
-// on the processor and the kernel, so it is on only where the pair has passed `./dev qualify`.
+// The kernel's tracker is right only if it sees every write to a VM's memory. Under KVM that
+// depends on the processor and the kernel, so it is used only where the pair has passed the
+// tests of `./dev qualify`.
 
 #include <filesystem>
 #include <string>
