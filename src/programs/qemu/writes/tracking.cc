@@ -121,6 +121,7 @@ Result<> Tracking::start_log(const Source& source) {
 }
 
 void Tracking::end_log() {
+  if (std::exchange(is_finished_, false)) log_.reset();
   if (!log_) return;
   const std::optional<std::string> trouble = log_->trouble();
   std::ignore = log_->cancel();
@@ -150,6 +151,7 @@ Result<WriteLog::Ending> Tracking::finish() {
   const Result<bool> caught_up = log_->catch_up(kTimeBeforeTheStop);
   Result<WriteLog::Ending> ending =
       caught_up ? log_->finish(kTimeForLastPages) : fail(caught_up.error());
+  is_finished_ = ending.has_value();
   if (ending) return ending;
   count_failure(ending.error());
   log_.reset();

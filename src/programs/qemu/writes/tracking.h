@@ -106,7 +106,8 @@ class Tracking {
   std::optional<memory::PageLog> page_log_;  // while the agent wants the bits kept
   bool has_protected_ = false;               // a Track of this move has asked for that
   std::unique_ptr<WriteLog> log_;
-  bool is_behind_ = false;              // the latest Track has to be repeated
+  bool is_finished_ = false;  // that log. QEMU may be frozen by now, and must be asked nothing
+  bool is_behind_ = false;    // the latest Track has to be repeated
   std::optional<Time> hindered_since_;  // since then, each Track has found no working log
   Time tidy_at_;
 
