@@ -92,6 +92,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [vm-fidelity](vm-fidelity.md) | a VM is judged by what it got, and its clock is its own | in the entry |
 | [large-vms](large-vms.md) | NUMA nodes and DIMMs are regions of one image, which borrows its huge pages from the pool | in the entry |
 | [first-move](first-move.md) | QEMU's own pre-copy, read as a list of written pages, gives a running domain hybrid mode | in the entry |
+| [logged-moves](logged-moves.md) | a VM that Ferry started uses QEMU's dirty log wherever the kernel can't track it | |
 | [participants](participants.md) | both drivers of real VMs walk one list of participants through a handover | |
 | [running-domains](running-domains.md) | a running domain is moved out of the QEMU that it has, which holds the old copy itself | in the entry |
 | [census-of-domains](census-of-domains.md) | a host is empty only if its libvirt says so | in the entry |

@@ -623,3 +623,6 @@ It now demands exactly one for each half that lacks a page, and at least one. So
 The form `late_list` of `test_it_arrives_byte_for_byte` slowed QEMU's log, and in one run of three the list came in time all the same. It now takes down the link that carries the list.
 
 **Independent check, by reading: as strict.** Only the way of setting the scene changed, and no assertion or limit.
+## The modes of moves between stock hosts
+`./dev stock` demanded post-copy for a guest with `svm`, and for a later move between hosts that are not qualified, or left that move out.
+Those moves now [go by QEMU's dirty log](logged-moves.md), so it demands hybrid mode, and makes every move on both releases. Its cuts and its checks of the guest are the same. This has had no independent check yet.
