@@ -44,14 +44,17 @@ struct Patch {
   std::string level;     // that its job names, if any
 };
 
-// A job is left with this guest, which fits nowhere, and whose policy asks for the operator's
-// command.
+// A job is left with this guest or unknown domain, which can't move, and whose policy asks for the
+// operator's command.
 struct UnmovableGuest {
   std::string name;
-  std::string uid;
+  std::string uid;  // empty for an unknown domain
   HostId host;
   JobId job;
   std::string reason;
+  std::string policy;
+  std::string domain_uuid;  // libvirt's, if its host lists one
+  std::string destination;  // a host with room for it, if there is one and it may be moved
 };
 
 // The line by which a run of the patch command says that its host needs no further reboot.

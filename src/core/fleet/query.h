@@ -20,6 +20,7 @@ struct Query {
   std::string selector;      // of hosts or guests
   bool or_not_over = false;  // with `active`: also the parts of jobs that may go on in other cells
   std::string up_to;         // the last name that is wanted
+  bool readiness = false;    // hosts: each with what would keep it from being emptied
 
   bool ends_before(std::string_view name) const { return !up_to.empty() && name > up_to; }
 };

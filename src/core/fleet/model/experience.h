@@ -55,6 +55,25 @@ class Setbacks {
   double lost_s_ = 0;  // by the last
 };
 
+// The destinations that could not start or load one guest, in one job's moves since it last moved.
+// A single failure proves little, since libvirt may have been restarting.
+class Rejections {
+ public:
+  void add(std::string_view job, const Host& destination, std::string reason, Time now);
+  // Those that are not worth another try for now. None until the failures have lasted.
+  std::vector<const Host*> lasting(Time now) const;
+  const std::string& job() const { return job_; }
+  const std::string& last_reason() const { return last_reason_; }
+
+ private:
+  std::string job_;
+  std::string last_reason_;
+  uint32_t count_ = 0;
+  Time first_at_;
+  Time last_at_;
+  std::vector<std::pair<const Host*, Time>> by_;  // each with its latest
+};
+
 // One direction of a host's link, if slow moves have been pinned on it.
 struct Slowness {
   double rate = 0;  // 0 if none has

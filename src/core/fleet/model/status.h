@@ -174,6 +174,7 @@ struct Attempts {
   Time retry_at;
   std::vector<std::pair<const Host*, Setbacks>> tried;  // the destinations of those that failed
   std::string last_failure;
+  Rejections rejections;
 };
 
 }  // namespace ferry::fleet

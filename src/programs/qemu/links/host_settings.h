@@ -16,9 +16,10 @@ struct HostSettings {
   std::vector<std::string> folders;  // with none, the host runs no real VM
   std::vector<std::string> bridges;
   std::vector<std::string> devices;
-  std::vector<std::string> risks;  // of these two, which the operator accepts:
+  std::vector<std::string> risks;  // of these, which the operator accepts:
   static constexpr const char* kRootQemu = "root-qemu";
   static constexpr const char* kSanlock = "sanlock";
+  static constexpr const char* kQemuNamespace = "qemu-namespace";
   std::string libvirt = "qemu:///system";
   std::string libvirt_definitions = "/etc/libvirt/qemu";
   bool hybrid_under_kvm = false;
