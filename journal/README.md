@@ -165,3 +165,4 @@ The tables below list every entry. Their last column says where to find the opti
 | [bugs](bugs/README.md) | one file for each bug that was found in 0.2 or since: fixed or open |
 | [bugs-found](bugs-found.md) | earlier bugs, by cause: how it was found, its fix and its test |
 | [replaced-checks](replaced-checks.md) | tests that were themselves wrong, and the reviews of what replaced them |
+| [readiness](readiness.md) | VMs that can't move, and the report that finds them |

@@ -48,7 +48,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (763)
+## Fixed (764)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -656,6 +656,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [rolls-notice-keeps-another-job-from-making-room](rolls-notice-keeps-another-job-from-making-room.md) | one job's notice failed another job |
 | [rolls-old-loss-is-blamed-on-a-later-patch](rolls-old-loss-is-blamed-on-a-later-patch.md) | a guest that died before its host's patch halted a roll |
 | [rolls-one-proof-opens-every-cell](rolls-one-proof-opens-every-cell.md) | one proven host let a host of every cell be patched |
+| [rolls-one-vm-stops-a-roll](rolls-one-vm-stops-a-roll.md) | one VM that no host would take stopped a whole roll |
 | [rolls-other-moves-restart-an-empty-canarys-soak](rolls-other-moves-restart-an-empty-canarys-soak.md) | any move in the cell started an empty canary's soak again |
 | [rolls-passed-turn-keeps-its-places](rolls-passed-turn-keeps-its-places.md) | a cell that passed its turn kept the places that the next one needed |
 | [rolls-paused-roll-fails-a-waiting-host](rolls-paused-roll-fails-a-waiting-host.md) | a pause used up a host's patch deadline |

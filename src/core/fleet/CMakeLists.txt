@@ -20,7 +20,7 @@ ferry_library(ferry_fleet
   jobs/missed_words.cc status/twins.cc
   jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/steering.cc jobs/commands.cc
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
-  jobs/older_leaders.cc
+  jobs/older_leaders.cc jobs/objection.cc jobs/rejected.cc model/unknown_domains.cc
   model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc
   jobs/doubts.cc jobs/canaries.cc
   jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
@@ -46,7 +46,7 @@ ferry_test(fleet_test
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
   jobs/confirmed_test.cc jobs/put_off_test.cc jobs/weekend_test.cc
   dispatch/pace_of_a_roll_test.cc dispatch/wide_roll_troubles_test.cc
-  jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc
+  jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc jobs/unmovable_test.cc
   observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
   planner/planner_test.cc planner/full_cells_test.cc

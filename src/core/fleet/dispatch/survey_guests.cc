@@ -9,6 +9,7 @@
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/prospects.h"
+#include "core/fleet/jobs/rejected.h"
 #include "core/fleet/jobs/soak.h"
 #include "core/fleet/jobs/speed.h"
 #include "core/fleet/jobs/steps_aside.h"
@@ -69,6 +70,10 @@ std::string Survey::misfit(Index guest, Wait wait) const {
     why += fmt::format("{}{} {}", why.empty() ? "" : "; ", hosts[kept->second.front()]->name(),
                        wire::keeps_a_namesake(vm.name()));
   }
+  if (const std::string rejections = describe_rejections(model_, vm);
+      !rejections.empty() && vm.attempts->rejections.job() == jobs[entry.job]->id) {
+    why += (why.empty() ? "" : "; ") + rejections;
+  }
   if (why.empty() && !selector.empty()) why = "it may go only to hosts that match " + selector;
   if (!entry.seats.empty()) {
     why += (why.empty() ? "it needs " : "; it needs ") + wire::describe(entry.seats);
@@ -116,6 +121,7 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
   const api::JobRequest& request = jobs[job]->request();
   const Treatment& treatment = *vm.treatment;
   rules_.restrict(guest, spec, treatment, request);
+  avoid_rejecters(model_, *jobs[job], vm, layout, guest);
   if (!why_unmovable(*hosts[host]->report, spec, treatment.mode(request)).empty()) {
     guest.unfit_kinds.resize(kinds_.size());
     std::iota(guest.unfit_kinds.begin(), guest.unfit_kinds.end(), 0);

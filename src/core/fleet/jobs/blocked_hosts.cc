@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/unmovable.h"
 
 namespace ferry::fleet {
 
@@ -82,7 +83,8 @@ void add_blocked_hosts(const Model& model, const api::JobRequest& request, api::
     plan.set_fits(false);
     api::Waiting entry;
     entry.set_host(host.name());
-    entry.set_fits_nowhere(host.status->has_unknown_domains);
+    entry.set_fits_nowhere(host.status->has_unknown_domains &&
+                           !has_policies_for_domains(model, request, host));
     if (!host.status->has_unknown_domains) {
       entry.set_vm("*");
       entry.set_reason("it " + why);

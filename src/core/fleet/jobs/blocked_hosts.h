@@ -1,7 +1,7 @@
 // What a job does about a host that would not be empty even without its guests
-// (HostStatus::blocker). It gives up on one that runs unknown domains, as on a guest that fits
-// nowhere. It waits for one that can't tell, as for a silent host. Neither holds up the job's other
-// hosts.
+// (HostStatus::blocker). It treats unknown domains as it does guests that fit nowhere
+// (unmovable.h). It waits for one that can't tell, as for a silent host. Neither holds up the job's
+// other hosts.
 #pragma once
 
 #include <string>

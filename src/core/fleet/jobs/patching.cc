@@ -8,6 +8,7 @@
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/put_off.h"
 #include "core/fleet/jobs/rack_outages.h"
+#include "core/fleet/jobs/rejected.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/patch_end.h"
 
@@ -100,7 +101,7 @@ void advance_unpatched(Model& model, const Job& job, const Host& host, uint32_t&
       return give_back(model, host);
   }
   if (step_back_if_blocked(model, host) || step_back_if_vetoed(model, host) ||
-      step_back_if_guests_hang(model, host))
+      step_back_if_guests_hang(model, host) || step_back_if_rejected(model, host))
     return;
   if (phase == Phase::LATCHING && report.guests_size() > 0) {
     return transition(model, host, Turn::kRefill);  // the record is old

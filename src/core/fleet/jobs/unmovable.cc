@@ -3,8 +3,12 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "core/fleet/jobs/blocked_hosts.h"
+#include "core/fleet/jobs/guard.h"
+#include "core/fleet/jobs/objection.h"
 #include "core/fleet/jobs/patience.h"
 #include "core/fleet/jobs/steering.h"
+#include "core/fleet/model/unknown_domains.h"
 #include "core/fleet/status/views.h"
 
 namespace ferry::fleet {
@@ -17,12 +21,71 @@ constexpr Duration kRunAgainAfter = 5min;
 // A roll puts the guest's host off for so long, so that other cells don't wait for its canary.
 constexpr Duration kLookAgainAfter = 10s;
 
-Policy::IfUnmovable policy_for(const Model& model, const Job& job, const Vm& vm) {
-  const Policy::IfUnmovable wanted = vm.treatment->policy.if_unmovable();
-  const bool is_possible = !job.is(api::JobRequest::migrate) &&
-                           (wanted != Policy::skip_host || job.is(api::JobRequest::rolling)) &&
-                           (wanted != Policy::command || model.settings.unmovable_command);
+// A guest or an unknown domain that can't move.
+struct Holdout {
+  const Host* host = nullptr;
+  std::string name;
+  std::string key;    // in Job::Watch::awaited_guests
+  wire::VmSpec spec;  // with no id, if it is a domain
+  Treatment treatment;
+  Policy::IfUnmovable action = Policy::fail;
+  std::string reason;
+};
+
+Policy::IfUnmovable action_for(const Model& model, const api::JobRequest& request,
+                               const Policy& policy) {
+  const Policy::IfUnmovable wanted = policy.if_unmovable();
+  const bool is_possible =
+      request.kind() != api::JobRequest::migrate &&
+      (wanted != Policy::skip_host || request.kind() == api::JobRequest::rolling) &&
+      (wanted != Policy::command || model.settings.unmovable_command);
   return is_possible ? wanted : Policy::fail;
+}
+
+Policy::IfUnmovable policy_for(const Model& model, const Job& job, const Vm& vm) {
+  return action_for(model, job.request(), vm.treatment->policy);
+}
+
+// Whether the first policy that selects it would be the same, whatever its labels were.
+bool is_decided_by_name(const api::Rules& rules, const wire::VmSpec& spec) {
+  for (const Policy& policy : rules.policies()) {
+    const std::optional<bool> selected =
+        wire::selects_unlabelled(policy.selector(), labelled(spec));
+    if (!selected || *selected) return selected.has_value();
+  }
+  return true;
+}
+
+Holdout holdout_of(const Model& model, const Job& job, const Vm& vm) {
+  return {.host = &vm.host(),
+          .name = vm.name(),
+          .key = vm.spec->vm(),
+          .spec = rewired_spec_of(vm),
+          .treatment = *vm.treatment,
+          .action = policy_for(model, job, vm),
+          .reason = vm.plan.misfit};
+}
+
+// Empty if the job must fail for any of them, since nothing is then gained by disturbing the rest.
+std::vector<Holdout> find_domains(const Model& model, const api::JobRequest& request,
+                                  const Host& host) {
+  std::vector<Holdout> found;
+  for (const UnknownDomain& domain : host.report->census().domains()) {
+    const Vm* failed = failed_enrolment_of(model, host, domain);
+    Holdout& one = found.emplace_back();
+    one.host = &host;
+    one.name = domain.name();
+    one.key = host.name() + "/" + domain.name();
+    one.spec = running_spec_of(model, host, domain);
+    one.treatment = treatment_of(model.rules(), one.spec);
+    one.action = action_for(model, request, one.treatment.policy);
+    one.reason = failed ? "it could not be enrolled: " + failed->status->recorded.reason
+                        : "it is not enrolled";
+    // A command may shut it down, so it must not get that policy only for want of a label.
+    const bool is_a_guess = !failed && !is_decided_by_name(model.rules(), one.spec);
+    if (one.action == Policy::fail || (one.action == Policy::command && is_a_guess)) return {};
+  }
+  return found;
 }
 
 // The guests whose policies decide. Those that only wait for a neighbour are not asked. If each of
@@ -49,37 +112,110 @@ std::vector<const Vm*> find_unmovable(const Model& model, const Job& job,
   return found;
 }
 
-void run_command(Model& model, const Job& job, const Vm& vm, std::optional<Time>& ran_at) {
+std::vector<Holdout> find_holdouts(const Model& model, const Job& job) {
+  Unplaced unplaced;
+  for (const Vm* vm : waiting_guests(model, job)) {
+    unplaced.emplace_back(vm, wait_for(model, job, *vm));
+  }
+  std::vector<Holdout> all;
+  for (const Vm* vm : find_unmovable(model, job, unplaced)) {
+    all.push_back(holdout_of(model, job, *vm));
+  }
+  for (const Host* host : job.status->hosts) {
+    // What a silent host last listed may be out of date.
+    if (!is_occupied(*host) || !host->status->reachable) continue;
+    std::ranges::move(find_domains(model, job.request(), *host), std::back_inserter(all));
+  }
+  return all;
+}
+
+// The pages that commands of this round have been told to send to each host.
+using Promised = std::map<const Host*, uint64_t>;
+
+// For a command that moves it by other means. A host that the job is through with comes first, so
+// that it need move only once.
+std::string suggest_destination(const Model& model, const Job& job, const Holdout& one,
+                                Promised& promised) {
+  if (one.treatment.policy.never_move()) return "";
+  const Host* best = nullptr;
+  std::tuple<bool, bool, uint64_t> most;
+  for (const auto& [id, host] : model.hosts()) {
+    const uint64_t memory = host.status->recorded.memory_pages;
+    const uint64_t free = memory - std::min(memory, host.status->used_pages + promised[&host]);
+    const std::tuple<bool, bool, uint64_t> rank(host.status->job == nullptr || host.status->done,
+                                                !is_last_resort(model, host), free);
+    if (&host == one.host || free < one.spec.pages() || (best != nullptr && rank <= most) ||
+        !host.is_selected_by(job.request().destination_selector()) ||
+        !objection(model, host, one.spec).empty()) {
+      continue;
+    }
+    best = &host;
+    most = rank;
+  }
+  if (best == nullptr) return "";
+  promised[best] += one.spec.pages();
+  return best->name();
+}
+
+void run_command(Model& model, const Job& job, const Holdout& one, Promised& promised) {
+  std::optional<Time>& ran_at = job.watch.awaited_guests[one.key];
   if (ran_at && model.awake() - *ran_at < kRunAgainAfter) return;
   ran_at = model.awake();
-  model.outbox.unmovable_guests.push_back({vm.name(), vm.spec->vm(), HostId(vm.host().name()),
-                                           JobId(std::string(job.id)), vm.plan.misfit});
+  const std::string_view uuid = wire::uuid_in(one.host->report->census(), one.spec.name());
+  model.outbox.unmovable_guests.push_back(
+      {.name = one.name,
+       .uid = one.spec.vm(),
+       .host = HostId(one.host->name()),
+       .job = JobId(std::string(job.id)),
+       .reason = one.reason,
+       .policy = one.treatment.policy.name(),
+       .domain_uuid = std::string(one.spec.has_machine() ? uuid : std::string_view()),
+       .destination = suggest_destination(model, job, one, promised)});
 }
 
 }  // namespace
 
 bool follow_unmovable_policies(Model& model, const Job& job) {
   bool goes_on = false;
-  Unplaced unplaced;
-  for (const Vm* vm : waiting_guests(model, job))
-    unplaced.emplace_back(vm, wait_for(model, job, *vm));
-  for (const Vm* vm : find_unmovable(model, job, unplaced)) {
-    const Policy::IfUnmovable policy = policy_for(model, job, *vm);
-    if (policy == Policy::fail) continue;
+  Promised promised;
+  for (const Holdout& one : find_holdouts(model, job)) {
+    if (one.action == Policy::fail) continue;
     goes_on = true;
-    const Host& host = vm->host();
-    if (policy == Policy::skip_host) {
-      skip_host(model, host);
+    if (one.action == Policy::skip_host) {
+      skip_host(model, *one.host);
       model.edit(job).set_remark(fmt::format(
-          "it skipped hosts whose guests can't move, such as {} for {}, by the policy {}", host.id,
-          vm->name(), vm->treatment->policy.name()));
+          "it skipped hosts whose guests can't move, such as {} for {}, by the policy {}",
+          one.host->id, one.name, one.treatment.policy.name()));
       continue;
     }
-    std::optional<Time>& ran_at = job.watch.awaited_guests[vm->spec->vm()];
-    if (policy == Policy::command) run_command(model, job, *vm, ran_at);
-    host.watch.put_off_until = model.awake() + kLookAgainAfter;
+    job.watch.awaited_guests.try_emplace(one.key);
+    if (one.action == Policy::command) run_command(model, job, one, promised);
+    one.host->watch.put_off_until = model.awake() + kLookAgainAfter;
   }
   return goes_on;
+}
+
+bool has_policies_for_domains(const Model& model, const api::JobRequest& request,
+                              const Host& host) {
+  return !find_domains(model, request, host).empty();
+}
+
+bool is_command_wanted(const Model& model, const UnmovableGuest& guest) {
+  const Host* host = find(model.hosts(), guest.host.value);
+  const Job* job = host ? host->status->job : nullptr;
+  if (job == nullptr || job->id != guest.job.value || !job->may_start_moves()) return false;
+  if (guest.uid.empty()) {
+    const auto is_it = [&](const Holdout& one) {
+      return one.name == guest.name && one.action == Policy::command &&
+             job->watch.awaited_guests.contains(one.key);
+    };
+    return is_occupied(*host) &&
+           std::ranges::any_of(find_domains(model, job->request(), *host), is_it);
+  }
+  const Vm* vm = find(model.vms(), guest.uid);
+  return vm != nullptr && vm->status->can_be_planned() && &vm->host() == host &&
+         host->status->waiting_guests > 0 && job->watch.awaited_guests.contains(guest.uid) &&
+         vm->treatment->policy.if_unmovable() == Policy::command;
 }
 
 std::set<const Host*> find_hosts_with_policies(const Model& model, const Job& job,
@@ -88,6 +224,9 @@ std::set<const Host*> find_hosts_with_policies(const Model& model, const Job& jo
   std::set<const Host*> without;
   for (const Vm* vm : find_unmovable(model, job, unplaced)) {
     (policy_for(model, job, *vm) == Policy::fail ? without : with).insert(&vm->host());
+  }
+  for (const auto& [vm, wait] : unplaced) {
+    if (has_policies_for_domains(model, job.request(), vm->host())) with.insert(&vm->host());
   }
   std::erase_if(with, [&](const Host* host) { return without.contains(host); });
   return with;

@@ -24,6 +24,10 @@ constexpr int kMostDoublings = 4;
 // Until then, another failure still counts as a repeat.
 constexpr int kHalfLivesRemembered = 15;
 
+constexpr uint32_t kRejectionsThatLast = 3;
+constexpr Duration kTimeThatRejectionsLast = 30s;  // longer than a restart of libvirtd
+constexpr Duration kTryRejecterAgainAfter = 10min;
+
 }  // namespace
 
 void Outages::add(Time began, Time ended) {
@@ -87,6 +91,28 @@ Risk Setbacks::risk(Time now) const {
 bool Setbacks::is_forgotten(Time now) const {
   return count_ == 0 ||
          now - last_at_ > kHalfLivesRemembered * (1 << (count_ - 1)) * kFirstHalfLife;
+}
+
+void Rejections::add(std::string_view job, const Host& destination, std::string reason, Time now) {
+  if (job != job_ || now - last_at_ > 2 * kTryRejecterAgainAfter) {
+    *this = Rejections();
+    job_ = job;
+    first_at_ = now;
+  }
+  ++count_;
+  last_at_ = now;
+  last_reason_ = std::move(reason);
+  std::erase_if(by_, [&](const auto& entry) { return entry.first == &destination; });
+  by_.emplace_back(&destination, now);
+}
+
+std::vector<const Host*> Rejections::lasting(Time now) const {
+  std::vector<const Host*> hosts;
+  if (count_ < kRejectionsThatLast || last_at_ - first_at_ < kTimeThatRejectionsLast) return hosts;
+  for (const auto& [host, at] : by_) {
+    if (now - at < kTryRejecterAgainAfter) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 }  // namespace ferry::fleet

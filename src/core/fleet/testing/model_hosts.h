@@ -59,7 +59,8 @@ class ModelHosts {
   std::map<std::string, uint64_t> uplink_slowdowns;  // by rack
   wire::Reason refusal{wire::REFUSED,
                        "the destination refused: no room"};  // as its source tells it
-  bool lanes_are_cut = false;                                // no host reaches another
+  std::string rejected;        // the name of a guest that every host refuses
+  bool lanes_are_cut = false;  // no host reaches another
 
  private:
   wire::Outcome& conclude(Host& host, const Image& image, wire::Outcome::Result result,

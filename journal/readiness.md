@@ -1,0 +1,26 @@
+# VMs that can't move, and the report that finds them
+
+## The problem
+Of 26 shapes of VM, 15 failed, and `ferry enrol --dry-run` had passed 13 of those. One VM with a local disk stalled a roll through 51 aborted moves.
+The gain and the cost of everything here are not yet measured.
+
+## When a refusal is lasting
+| option | why not, or why |
+| --- | --- |
+| A cause of its own for each lasting refusal | It would act after one move. But `ferry-qemu` ends with only a sentence, older agents would never send the code, and libvirt's own refusals have none. |
+| Three failures | The first three tries take about 2 s, so a restart of libvirtd could have a VM shut down. |
+| **Three failures to start or load, over 30 s** | It needs nothing of agents. Each of those hosts is then left out, so that a fault of one host is not taken for the guest's. |
+
+Five hosts speak for a cell, or a guest would be tried on hundreds. A host whose patch is on trial does not count among those five.
+The evidence belongs to one job, so that an operator who has mended the cause need not wait. It is not stored: a new leader learns it again in 30 s.
+
+A roll still follows policies only once its other work is done, since that work may make room. So a skipped host is known late.
+
+## Unknown domains
+They follow the same policies. But a domain that was never enrolled has no labels, and would fall through `tier=gold` to a last policy that shuts it down.
+So `command` needs the labels of a failed enrolment, or selectors that its name decides. Skipping and waiting harm no VM, and need neither.
+
+## The two commands
+They are scripts, and no part of the leader, since they need libvirt's credentials for every host. The leader only suggests a destination.
+The notice is kept in the domain's metadata, since the next run may be on another controller.
+The start is a command of its own, since a patch command runs while its host is still closed, and `ferry vm enrol` needs one that is in service.

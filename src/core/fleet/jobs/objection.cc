@@ -1,0 +1,41 @@
+#include "core/fleet/jobs/objection.h"
+
+#include "core/fleet/jobs/guard.h"
+#include "core/fleet/model/node_room.h"
+#include "wire/features.h"
+#include "wire/machine.h"
+#include "wire/regions.h"
+
+namespace ferry::fleet {
+
+std::string objection(const Model& model, const Host& host, const wire::VmSpec& spec) {
+  if (!host.status->reachable) return "is unreachable";
+  if (!host.status->takes_guests) return "is not in service";
+  if (!may_receive(model, host, nullptr)) return "has a patch that is in doubt";
+  const uint64_t its_own = wire::pages_of(host.report->census(), spec);
+  if (host.status->used_pages + spec.pages() > host.status->recorded.memory_pages + its_own)
+    return "has no room";
+  wire::Seats seats = seats_of(spec, *host.report);
+  if (has_a_pool(*host.report)) seats = with_unbound_memory(std::move(seats), spec);
+  if (its_own == 0 && !node_room_of(host).fits(seats)) {
+    return "has no room for " + wire::describe(seats);
+  }
+  if (!spec.anti_affinity().empty() &&
+      contains(host.status->labels, label_of(spec.anti_affinity()))) {
+    return "has a guest with that anti-affinity label";
+  }
+  const Treatment treatment = treatment_of(model.rules(), spec);
+  if (its_own == 0 && treatment.policy.never_canary() && has_untried_patch(host)) {
+    return "is a canary, which the policy " + treatment.policy.name() + " keeps it from";
+  }
+  const std::string selector = treatment.host_selector(spec);
+  if (!wire::selects(selector, labelled(*host.report))) return "does not match " + selector;
+  const Result<> fits = can_run(*host.report, spec);
+  if (!fits) return "can't run it: " + fits.error();
+  if (spec.restarted_as() > 0 && !wire::has_feature(*host.report, wire::Feature::kRestartsByUid)) {
+    return "has an agent that can't start a VM again: upgrade it, or delete the VM first";
+  }
+  return "";
+}
+
+}  // namespace ferry::fleet
