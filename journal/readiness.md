@@ -24,3 +24,15 @@ So `command` needs the labels of a failed enrolment, or selectors that its name 
 They are scripts, and no part of the leader, since they need libvirt's credentials for every host. The leader only suggests a destination.
 The notice is kept in the domain's metadata, since the next run may be on another controller.
 The start is a command of its own, since a patch command runs while its host is still closed, and `ferry vm enrol` needs one that is in service.
+
+## The report
+| option | why not, or why |
+| --- | --- |
+| Send each domain's XML to the leader | The XML has secrets, and many checks look at the host's files. |
+| Order each host to inspect its domains when somebody asks | It needs a new order and a wait for 6,000 answers, and one hung mount delays the whole report. |
+| **Each host inspects by itself, and its census has the verdicts** | The report is a list of hosts, with the paging that lists have. A verdict may be five seconds old. |
+
+The inspection calls the functions that an enrolment and a move's regular look call. It leaves out those that need QEMU's monitor, since libvirt taints a domain for good at the first such command.
+
+A move proves that storage is shared by a lock on each disk, which takes a pair of hosts. The report compares an id of each folder instead, which can be wrong both ways, so no plan rests on it.
+It has one other use: a guest with a disk in a local folder that no other host has does not count against a patched destination. Three such guests would otherwise fail a sound canary, and halt the roll.

@@ -83,6 +83,25 @@ paths:
                 allOf: [{$ref: "#/components/schemas/Page"}]
                 properties: {items: {type: array, items: {$ref: "#/components/schemas/Host"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/readiness:
+    get:
+      summary: Hosts, by name, each with its `readiness` (readiness.md). It changes nothing.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/cell"
+        - {name: rack, in: query, schema: {type: string}}
+        - {name: selector, in: query, description: "By the hosts' labels", schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Host"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
@@ -170,7 +189,7 @@ paths:
                 domains: {type: string, description: "Only domains whose names match this pattern, such as `web-*`"}
                 labels: {type: array, items: {type: string}, description: "For the new guests, as KEY=VALUE"}
                 owners_stay: {type: boolean, description: "These hosts' libvirt never changes a disk's owner, so no disk needs an ACL"}
-                dry_run: {type: boolean, description: Only list the domains}
+                dry_run: {type: boolean, description: Only say what would become of each domain}
                 after: {type: string, description: "The last answer's `next`"}
       responses:
         "200":
@@ -191,7 +210,9 @@ paths:
                         host: {type: string}
                         domain: {type: string}
                         vm: {$ref: "#/components/schemas/Vm"}
-                        error: {type: string, description: "Why no guest was made, or why that is not known"}
+                        error: {type: string, description: "Why no guest was made or would be, or why that is not known"}
+                        checked: {type: boolean, description: "In a dry run: its host has inspected it"}
+                        warnings: {type: array, items: {type: string}, description: "In a dry run: why it could not move once enrolled, or why its last enrolment failed"}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
@@ -503,6 +524,23 @@ components:
         namesakes: {type: array, items: {type: string}, description: The VMs that it would refuse for another domain of their name}
         hypervisor_kind: {type: string, description: The same for hosts that offer the same to real VMs}
         hypervisor_details: {type: object, description: "Not in lists. What it offers, for `ferry inventory`; its keys may change"}
+        readiness:
+          type: object
+          description: Only in /v1/readiness, and absent there if its cell's leader is too old to tell
+          required: [vms]
+          properties:
+            vms: {type: integer, description: The guests and domains that were judged}
+            findings:
+              type: array
+              items:
+                type: object
+                required: [reason, detail, advice, blocks]
+                properties:
+                  reason: {type: string, enum: [not_checked, host_unreachable, host_blocked, not_enrolled, enrolment_refused, disk_owners, enrolment_failed, unmovable, forbidden, storage_not_shared, no_host_can_run, hosts_refuse, would_be_split]}
+                  vm: {type: string, description: Absent if it is about the host}
+                  detail: {type: string}
+                  advice: {type: string}
+                  blocks: {type: boolean, description: Whether it keeps Ferry from emptying the host}
         unknown_domains:
           type: array
           description: The active domains of its libvirt that are not its guests, as last heard

@@ -48,7 +48,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (764)
+## Fixed (765)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -464,6 +464,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-dry-run-misses-a-namesake](libvirt-dry-run-misses-a-namesake.md) | a dry run counted on a host that would refuse the VM for a namesake |
 | [libvirt-dry-run-misses-sanlock](libvirt-dry-run-misses-sanlock.md) | a dry run counted on a host that refuses VMs under sanlock |
 | [libvirt-dry-run-moves-an-enrolled-vm](libvirt-dry-run-moves-an-enrolled-vm.md) | a dry run fitted an enrolled VM whose every move was aborted |
+| [libvirt-dry-run-passes-a-refused-domain](libvirt-dry-run-passes-a-refused-domain.md) | an enrolment's dry run passed domains that were then refused |
 | [libvirt-dry-run-plans-an-impossible-move](libvirt-dry-run-plans-an-impossible-move.md) | a dry run planned moves that always failed |
 | [libvirt-dump-in-a-handover](libvirt-dump-in-a-handover.md) | a `virsh dump` that waits out an aborted handover left the VM paused |
 | [libvirt-ended-vm-is-called-enrolled](libvirt-ended-vm-is-called-enrolled.md) | `ferry vm enrol` said "enrolled" of a VM that had just shut down, and enrolled nothing |

@@ -9,6 +9,7 @@ import { MigrationPage } from "./pages/MigrationPage";
 import { NewJob } from "./pages/NewJob";
 import { Overview } from "./pages/Overview";
 import { GuestPage, HostPage, RackPage } from "./pages/places";
+import { Readiness } from "./pages/Readiness";
 import { SignIn } from "./pages/SignIn";
 import { Icon, Problem, toneOfState } from "./parts/basics";
 import { Header } from "./parts/Header";
@@ -32,6 +33,8 @@ function Page({ route, status, offline }: { route: Route; status: Status; offlin
       return id ? <RackPage id={id} /> : <HostList query={query} />;
     case "events":
       return <EventList query={query} />;
+    case "readiness":
+      return <Readiness query={query} />;
     case "new":
       return <NewJob mayChange={status.role !== "viewer"} />;
     default:

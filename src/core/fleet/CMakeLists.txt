@@ -27,6 +27,7 @@ ferry_library(ferry_fleet
   jobs/patience.cc jobs/places.cc jobs/turns.cc jobs/soak.cc jobs/unmovable.cc
   dispatch/survey.cc dispatch/survey_guests.cc dispatch/survey_bystanders.cc dispatch/look_ahead.cc
   dispatch/move_intents.cc dispatch/dry_run.cc dispatch/dispatch.cc
+  model/storage.cc dispatch/readiness.cc
   orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_transport ferry_wire)
 
@@ -47,6 +48,7 @@ ferry_test(fleet_test
   jobs/confirmed_test.cc jobs/put_off_test.cc jobs/weekend_test.cc
   dispatch/pace_of_a_roll_test.cc dispatch/wide_roll_troubles_test.cc
   jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc jobs/unmovable_test.cc
+  dispatch/readiness_test.cc
   observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
   planner/planner_test.cc planner/full_cells_test.cc

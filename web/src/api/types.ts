@@ -52,7 +52,16 @@ export type HostState =
   | "dead"
   | "quarantined";
 
+export interface Finding {
+  reason: string;
+  vm?: string;
+  detail: string;
+  advice: string;
+  blocks: boolean;
+}
+
 export interface Host {
+  readiness?: { findings?: Finding[]; vms: number };
   id: string;
   rack: string;
   cell: string;

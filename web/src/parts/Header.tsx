@@ -12,6 +12,7 @@ const PAGES = {
   guests: "Guests",
   events: "Events",
   new: "New job",
+  readiness: "Readiness",
 };
 
 /** The page of whatever has this name. Rejects if nothing has. */

@@ -228,15 +228,9 @@ void inherit(const wire::VmSpec& old, const api::VmRequest& request, wire::VmSpe
   spec.set_restarted_as(old.restarted_as());
 }
 
-// It has shut down, and any start since then has failed.
-bool is_off(const Vm& vm) {
-  return vm.status->state == api::Vm::shut_down || vm.status->recorded.shut_down ||
-         (vm.status->state == api::Vm::failed && vm.spec->restarted_as() > 0);
-}
-
 Reply create(Model& model, const api::VmRequest& request) {
   if (!is_valid_name(request.id())) {
-    return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-', '_' or '.'");
+    return refuse(Error::invalid, "{}", kRuleForNames);
   }
   if (request.memory_mib() == 0 || request.memory_mib() > kMaxMemoryMib ||
       request.vcpus() > kMaxVcpus || request.anti_affinity().size() > kMaxNameBytes) {
@@ -261,10 +255,7 @@ Reply create(Model& model, const api::VmRequest& request) {
   const Vm* again = find(model.vms(), request.uid());
   // A domain runs though its guest has shut down, as after `virsh snapshot-revert`.
   for (const Vm* first : earlier) {
-    if (enrols && request.uid().empty() && first->spec->has_machine() && is_off(*first) &&
-        first->host().id == request.host()) {
-      again = first;
-    }
+    if (enrols && request.uid().empty() && is_off_on(*first, request.host())) again = first;
   }
   if (again != nullptr || !request.uid().empty()) {
     if (again == nullptr || again->name() != request.id()) {
@@ -285,10 +276,7 @@ Reply create(Model& model, const api::VmRequest& request) {
 
   for (const Vm* first : earlier) {
     if (first == again && is_off(*first)) continue;
-    if (first != again && first->status->recorded.life == Life::FAILED && !first->status->moving &&
-        !first->status->has_image) {
-      continue;
-    }
+    if (first != again && has_failed_for_good(*first)) continue;
     wire::VmSpec asked = *first->spec;
     asked.clear_vm();
     asked.set_name(first->name());

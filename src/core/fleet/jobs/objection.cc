@@ -8,6 +8,19 @@
 
 namespace ferry::fleet {
 
+bool is_off(const Vm& vm) {
+  return vm.status->state == api::Vm::shut_down || vm.status->recorded.shut_down ||
+         (vm.status->state == api::Vm::failed && vm.spec->restarted_as() > 0);
+}
+
+bool is_off_on(const Vm& vm, std::string_view host) {
+  return vm.spec->has_machine() && is_off(vm) && vm.host().id == host;
+}
+
+bool has_failed_for_good(const Vm& vm) {
+  return vm.status->recorded.life == Life::FAILED && !vm.status->moving && !vm.status->has_image;
+}
+
 std::string objection(const Model& model, const Host& host, const wire::VmSpec& spec) {
   if (!host.status->reachable) return "is unreachable";
   if (!host.status->takes_guests) return "is not in service";
@@ -36,6 +49,17 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
     return "has an agent that can't start a VM again: upgrade it, or delete the VM first";
   }
   return "";
+}
+
+std::string objection_to_enrolment(const Model& model, const Host& host, wire::VmSpec spec) {
+  if (!is_valid_name(spec.name())) return kRuleForNames;
+  for (const Vm* other : model.vms_called(spec.name())) {
+    if (is_off_on(*other, host.id) || has_failed_for_good(*other)) continue;
+    return "there is already a VM '" + spec.name() + "'";
+  }
+  const Result<> known = wire::take_outline(host.report->census(), spec);
+  const std::string why = known ? objection(model, host, spec) : known.error();
+  return why.empty() ? "" : host.name() + " " + why;
 }
 
 }  // namespace ferry::fleet

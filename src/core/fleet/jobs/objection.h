@@ -1,3 +1,4 @@
+// Why a guest would not be created. Requests and the report of readiness both go by these.
 #pragma once
 
 #include <string>
@@ -6,7 +7,19 @@
 
 namespace ferry::fleet {
 
+constexpr const char* kRuleForNames = "a name has 1 to 63 letters, digits, '-', '_' or '.'";
+
+// It has shut down, and any start since then has failed.
+bool is_off(const Vm& vm);
+// So a running domain of its name there is that VM, started again.
+bool is_off_on(const Vm& vm, std::string_view host);
+// So a new guest may have its name.
+bool has_failed_for_good(const Vm& vm);
+
 // Why a host can't take a new guest; empty if it can. The words follow the host's name.
 std::string objection(const Model& model, const Host& host, const wire::VmSpec& spec);
+
+// Why the leader would not enrol the host's running domain as that guest; empty if it would.
+std::string objection_to_enrolment(const Model& model, const Host& host, wire::VmSpec spec);
 
 }  // namespace ferry::fleet

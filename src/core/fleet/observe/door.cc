@@ -10,6 +10,7 @@
 #include "wire/census.h"
 #include "wire/labels.h"
 #include "wire/machine.h"
+#include "wire/packet.h"
 #include "wire/seats.h"
 #include "wire/texts.h"
 
@@ -91,7 +92,8 @@ Result<> admit_report(wire::Report& report) {
       std::max(moves, report.hypervisor().offers_size()) > kLongestList ||
       report.nodes_size() > wire::kMostHostNodes ||
       report.census().domains_size() > wire::kMostDomains ||
-      report.census().identities_size() > wire::kMostIdentities) {
+      report.census().identities_size() > wire::kMostIdentities ||
+      report.census().storage_size() > kLongestList) {
     return fail("it lists more than a host can have");
   }
   for (int index = 0; index < report.census().domains_size(); ++index) {
@@ -99,6 +101,9 @@ Result<> admit_report(wire::Report& report) {
     domain.set_pages(std::min(domain.pages(), kMostPagesOfADomain));
     if (domain.outline().size() > wire::kMaxMachineBytes) domain.clear_outline();
     domain.clear_pinned_cpus();
+    if (domain.inspection().machine().ByteSizeLong() > wire::kMaxPacketBytes) {
+      domain.mutable_inspection()->clear_machine();
+    }
   }
   auto& outcomes = *report.mutable_outcomes();
   if (outcomes.size() > kLongestList)

@@ -7,7 +7,10 @@ namespace ferry::cli {
 namespace {
 
 Row enrolment_row(const Json& item) {
-  const std::string done = field(item, "vm").is_null() ? "would be tried" : "enrolled";
+  std::string done = "enrolled";
+  if (field(item, "vm").is_null())
+    done = flag(item, "checked") ? "would be enrolled" : "would be tried";
+  for (const std::string& warning : texts(item, "warnings")) done += "; but " + warning;
   const std::string error = text(item, "error");
   return {text(item, "host"), text(item, "domain"), error.empty() ? done : error};
 }
@@ -42,7 +45,8 @@ Exit enrol_running(Client& client, const Json& given) {
   const auto failures =
       std::ranges::count_if(all, [](const Json& item) { return !text(item, "error").empty(); });
   if (failures == 0) return Exit::kOk;
-  return complain(Exit::kFailed, fmt::format("{} of {} failed", failures, all.size()));
+  const char* verb = flag(given, "dry_run") ? "would fail" : "failed";
+  return complain(Exit::kFailed, fmt::format("{} of {} {}", failures, all.size(), verb));
 }
 
 }  // namespace
@@ -60,7 +64,7 @@ void add_enrol_commands(Command& program) {
   // next stop, and nothing shows whether libvirt will (journal/running-domains.md). Give it where
   // qemu.conf has `dynamic_ownership = 0`, or the storage squashes root.
   command.add_flag("--owners-stay", "These hosts' libvirt never changes a disk's owner");
-  command.add_flag("--dry-run", "Only list the domains");
+  command.add_flag("--dry-run", "Only say what would become of each domain");
   command.add_timeout();
 }
 

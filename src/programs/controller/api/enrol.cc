@@ -91,6 +91,7 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     list.set_after(request_.after());
     list.set_limit(kHostsOfAPage + 1);
     list.set_rack(rack);
+    list.set_readiness(request_.dry_run());
     list.set_selector(request_.selector());
     call_->parts.leaders.ask_all(question,
                                  std::bind_front(&Enrolment::take_hosts, shared_from_this()));
@@ -147,7 +148,9 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
       const std::string& pattern = request_.domains();
       if (!pattern.empty() && ::fnmatch(pattern.c_str(), domain.name().c_str(), 0) != 0) continue;
       items_.push_back({{"host", host.id()}, {"domain", domain.name()}});
-      if (!is_valid_name(domain.name())) {
+      if (request_.dry_run() && host.has_readiness()) {
+        foretell(host.readiness(), domain.name(), items_.back().as_object());
+      } else if (!is_valid_name(domain.name())) {
         items_.back().as_object()["error"] = "a name has 1 to 63 letters, digits, '-', '_' or '.'";
       } else if (!request_.dry_run()) {
         create({{"row", items_.size() - 1},
@@ -155,6 +158,29 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
                 {"memory_mib", domain.memory_mib()}});
       }
     }
+  }
+
+  void foretell(const api::Readiness& readiness, const std::string& domain,
+                json::object& item) const {
+    using api::Finding;
+    json::array warnings;
+    item["checked"] = true;
+    for (const Finding& one : readiness.findings()) {
+      if (one.reason() == Finding::host_unreachable) item["error"] = "its host is not in service";
+      if (one.vm() != domain) continue;
+      if (one.reason() == Finding::not_checked) {
+        item["checked"] = false;
+      } else if (one.reason() == Finding::enrolment_refused) {
+        item["error"] = one.detail();
+      } else if (one.reason() == Finding::disk_owners) {
+        if (!request_.owners_stay()) item["error"] = one.detail();
+      } else if (one.reason() == Finding::enrolment_failed) {
+        warnings.emplace_back("its last enrolment failed: " + one.detail());
+      } else if (one.blocks()) {
+        warnings.emplace_back("it could not move: " + one.detail());
+      }
+    }
+    if (!warnings.empty()) item["warnings"] = std::move(warnings);
   }
 
   void create(const json::object& creation) {

@@ -13,6 +13,7 @@ using Handler = std::function<void(const CallPtr&)>;
 void show_status(const CallPtr& call);
 void show_rules(const CallPtr& call);
 void list_keys(const CallPtr& call);
+void list_readiness(const CallPtr& call);
 Handler list(Question::List* (Question::*kind)());
 
 // subjects.cc: the host, guest or migration that the path names.

@@ -24,7 +24,8 @@ fleet::Query to_query(const Question::List& list) {
           .vm = list.vm(),
           .selector = list.selector(),
           .or_not_over = list.or_not_over(),
-          .up_to = list.up_to()};
+          .up_to = list.up_to(),
+          .readiness = list.readiness()};
 }
 
 template <typename Item>
@@ -129,6 +130,7 @@ void survey(const fleet::Cell& cell, const Question::Survey& question, Answer& a
 void note_undecided(const fleet::Cell& cell, fleet::Query query, Answer& answer) {
   const std::string selector = std::exchange(query.selector, "");
   if (selector.empty()) return;
+  query.readiness = false;
   query.after.clear();
   query.limit = SIZE_MAX;
   for (const api::Host& host : cell.hosts(query)) {

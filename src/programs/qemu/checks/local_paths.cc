@@ -21,12 +21,6 @@ constexpr auto kLocalFileSystems =
     std::to_array<int64_t>({BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC,
                             XFS_SUPER_MAGIC, kZfsMagic});
 
-bool is_local(const fs::path& folder) {
-  struct statfs system{};
-  return ::statfs(folder.c_str(), &system) == 0 &&
-         std::ranges::count(kLocalFileSystems, system.f_type) > 0;
-}
-
 Result<> add_path(virConnect* connection, pugi::xml_node source) {
   const std::unique_ptr<virStoragePool, int (*)(virStoragePool*)> pool(
       ::virStoragePoolLookupByName(connection, source.attribute("pool").value()),
@@ -63,6 +57,12 @@ std::vector<std::string> find_sockets(const std::string& domain_xml, IsAtRisk is
 }
 
 }  // namespace
+
+bool is_local(const fs::path& folder) {
+  struct statfs system{};
+  return ::statfs(folder.c_str(), &system) == 0 &&
+         std::ranges::count(kLocalFileSystems, system.f_type) > 0;
+}
 
 Result<std::string> with_volume_paths(const HostSettings& host, const std::string& domain_xml) {
   const pugi::xml_document document = parse_xml(domain_xml);

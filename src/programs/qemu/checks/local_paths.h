@@ -2,6 +2,7 @@
 
 // Paths in a domain whose meaning each host must work out for itself.
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,9 @@
 #include "programs/qemu/links/host_settings.h"
 
 namespace ferry::qemu {
+
+// Whether it is on a kind of file system that only one kernel can mount.
+bool is_local(const std::filesystem::path& folder);
 
 // The domain, with the path of each disk that it names by a pool and a volume. libvirt ignores that
 // path, and our checks take it as they do any other disk's. It asks libvirt only if there is one.

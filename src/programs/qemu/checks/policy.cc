@@ -223,6 +223,16 @@ std::vector<std::string> find_forbidden(const std::string& xml, const HostSettin
   return find_reasons(xml, host, /*is_to_move=*/false);
 }
 
+// The host's policy covers the definition too, since the domain's next start would use it.
+std::vector<std::string> find_obstacles(const Description& description, const HostSettings& host) {
+  std::vector<std::string> reasons = find_obstacles(under_ferry(description.live), host);
+  if (reasons.empty() && !description.definition.empty()) {
+    reasons = find_forbidden(under_ferry(description.definition), host);
+    for (std::string& reason : reasons) reason += " (in its definition)";
+  }
+  return reasons;
+}
+
 // libvirt itself makes paths with "..", from the relative name of a backing file. After a link,
 // that leads elsewhere than it seems to, so both the `path` that it seems to be and its `target`
 // count.

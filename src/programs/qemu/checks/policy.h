@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "programs/qemu/links/domain_xml.h"
 #include "programs/qemu/links/host_settings.h"
 #include "wire/machine.pb.h"
 
@@ -15,6 +16,9 @@ namespace ferry::qemu {
 std::vector<std::string> find_obstacles(const std::string& xml, const HostSettings& host);
 // Only the latter, for a definition: what it has for its next start hinders no move before that.
 std::vector<std::string> find_forbidden(const std::string& xml, const HostSettings& host);
+
+// Both, for a domain as Ferry would run it.
+std::vector<std::string> find_obstacles(const Description& description, const HostSettings& host);
 
 // May the domain of this name use that file? No symbolic link may lead out of the host's folders.
 bool allows_file(const HostSettings& host, const std::string& domain, const std::string& file);

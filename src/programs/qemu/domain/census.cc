@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/ids.h"
+#include "programs/qemu/domain/inspector.h"
 #include "programs/qemu/domain/own_ram.h"
 #include "programs/qemu/links/domain_xml.h"
 #include "programs/qemu/links/libvirt.h"
@@ -66,7 +67,8 @@ Result<> add_identities(const libvirt::Connection& connection, wire::Census& cen
   return {};
 }
 
-Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connection& connection) {
+Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connection& connection,
+                                 Inspector& inspector) {
   // A pin outlasts the QEMU of a VM that has left, so this look comes first.
   const std::vector<std::string> leaving = host.pinned_domains();
   const auto domains = libvirt::list(connection.get(), VIR_CONNECT_LIST_DOMAINS_ACTIVE);
@@ -75,6 +77,7 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
   wire::Census census;
   std::vector<wire::Pins> pins;
   std::vector<std::string> outlines;
+  Inspector::Subjects subjects;
   for (const libvirt::Handle& domain : *domains) {
     if (census.domains_size() == wire::kMostDomains) {
       census.set_doubt("libvirt has more domains than can be listed");
@@ -93,6 +96,10 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
          !own_ram::is_used_despite_emulator(host, entry.name())) ||
         std::ranges::count(leaving, entry.name()) > 0);
     entry.set_has_migrated_in(!entry.under_ferry() && runs_since_a_migration(domain));
+    subjects[::virDomainGetName(domain.get())] = {
+        .id = xml.child("domain").attribute("id").as_uint(),
+        .is_under_ferry = entry.under_ferry(),
+        .disks = select(xml, "domain/devices/disk//source/@file")};
     outlines.push_back(entry.under_ferry() ? "" : outline_of(*text));
     pins.push_back(wire::read_pins(xml.child("domain")).value_or(wire::Pins()));
   }
@@ -109,17 +116,19 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
     census.mutable_domains(static_cast<int>(i))->set_outline(outlines[i]);
   }
   if (const Result<> added = add_identities(connection, census); !added) return fail(added.error());
+  inspector.add_to(census, subjects);
   return census;
 }
 
 // A connection is kept, since polkit may be asked about each new one.
-Result<wire::Census> connect_for_census(const HostSettings& host, libvirt::Connection& kept) {
+Result<wire::Census> connect_for_census(const HostSettings& host, libvirt::Connection& kept,
+                                        Inspector& inspector) {
   if (kept) {
-    if (Result<wire::Census> census = take_census(host, kept)) return census;
+    if (Result<wire::Census> census = take_census(host, kept, inspector)) return census;
   }
   kept.reset(::virConnectOpenReadOnly(host.libvirt.c_str()));
   if (!kept) return fail(libvirt::check(-1).error());
-  return take_census(host, kept);
+  return take_census(host, kept, inspector);
 }
 
 }  // namespace
@@ -129,11 +138,12 @@ bool serve_census(const HostSettings& host) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);  // the agent may end while a call hangs
   std::signal(SIGPIPE, SIG_IGN);
   libvirt::Connection connection;
+  Inspector inspector(host);
   char question = 0;
   ssize_t received = 0;
   while ((received = ::recv(kAgent, &question, 1, 0)) > 0) {
     wire::CensusAnswer answer;
-    if (Result<wire::Census> census = connect_for_census(host, connection)) {
+    if (Result<wire::Census> census = connect_for_census(host, connection, inspector)) {
       *answer.mutable_census() = std::move(*census);
     } else {
       answer.mutable_census()->set_doubt(wire::plain_text(census.error()));

@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "programs/qemu/checks/console.h"
 #include "programs/qemu/checks/cpu_check.h"
+#include "programs/qemu/checks/hindrances.h"
 #include "programs/qemu/checks/host.h"
 #include "programs/qemu/checks/local_paths.h"
 #include "programs/qemu/checks/policy.h"
@@ -35,16 +36,6 @@ std::string keeping_its_logs(const std::string& xml) {
     each.node().append_attribute("append") = "on";
   }
   return to_text(document);
-}
-
-// The host's policy covers the definition too, since the domain's next start would use it.
-std::vector<std::string> find_obstacles(const Description& description, const HostSettings& host) {
-  std::vector<std::string> reasons = find_obstacles(under_ferry(description.live), host);
-  if (reasons.empty() && !description.definition.empty()) {
-    reasons = find_forbidden(under_ferry(description.definition), host);
-    for (std::string& reason : reasons) reason += " (in its definition)";
-  }
-  return reasons;
 }
 
 std::string join(const std::vector<std::string>& reasons) {
@@ -466,36 +457,19 @@ Result<Description> Domain::look(bool ours, bool is_locked) {
 
   std::vector<std::string> reasons = find_obstacles(*description, host_);
   if (!located) reasons.push_back(located.error());
-  // under_ferry() would hide it, but a disk that is plugged in later gets QEMU's default.
-  if (is_under_ferry(running) && has_disk_with_default_cache(running)) {
-    reasons.emplace_back("a writable disk was plugged in without the cache mode 'none'");
-  }
-  if (has_erasable_tpm(running)) {
-    reasons.emplace_back("its TPM lacks persistent_state='yes', so a failed move could erase it");
-  }
-  if (const Result<> own = check_tpm_state_is_local(running); !own) reasons.push_back(own.error());
+  const Result<std::vector<std::string>> hindrances = find_hindrances(*domain, running);
+  if (!hindrances) return fail(hindrances.error());
+  std::ranges::copy(*hindrances, std::back_inserter(reasons));
   const Result<std::string> devices = identify_block_devices(description->live);
   if (!devices) reasons.push_back(devices.error());
   description->devices = devices.value_or("");
-  const int snapshots = ::virDomainSnapshotNum(domain->get(), 0);
-  if (const Result<> known = libvirt::check(snapshots); !known) return fail(known.error());
-  if (snapshots > 0) reasons.emplace_back("libvirt keeps snapshots of it, which can't follow it");
-  const int checkpoints = ::virDomainListAllCheckpoints(domain->get(), nullptr, 0);
-  if (const Result<> known = libvirt::check(checkpoints); !known) return fail(known.error());
-  if (checkpoints > 0) {
-    reasons.emplace_back("libvirt keeps checkpoints of it, which can't follow it");
-  }
-  std::ranges::copy(find_shared_sockets(running), std::back_inserter(reasons));
   if (ours && reasons.empty() && (!awaited_ || !own_ram::is_used_by(host_, running))) {
     const std::string objection = disk_watch_.look(running, now());
     if (!objection.empty()) reasons.push_back(objection);
   }
   wire::GuestStatus needs;
   needs.set_bridges(bridges_of(*description));
-  *needs.mutable_machine() = wire::outline_running(parse_xml(description->text()));
-  if (host_cpu_) host_cpu_->add_needs(*needs.mutable_machine());
-  add_policy_needs(description->live, *needs.mutable_machine());
-  add_policy_needs(description->definition, *needs.mutable_machine());
+  *needs.mutable_machine() = needs_of(*description, host_cpu_ ? &*host_cpu_ : nullptr);
   {
     const MutexLock lock(mutex_);
     obstacles_ = join(reasons);

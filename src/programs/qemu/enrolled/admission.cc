@@ -11,22 +11,7 @@ namespace {
 Result<> check_policy(Domain& domain) {
   const Result<libvirt::Handle> found = domain.finder()();
   if (!found) return fail(found.error());
-  if (::virDomainIsActive(found->get()) != 1) return fail("the domain is not running");
-  const Result<std::string> live = libvirt::live_xml(*found);
-  if (!live) return fail(live.error());
-  if (!own_ram::is_used_by(domain.host(), *live)) return fail("the domain is another guest's");
-  // A libvirtd that starts in a handover finds no definition, and goes by the live domain.
-  if (has_erasable_tpm(*live)) {
-    return fail(
-        "its TPM lacks persistent_state='yes', so a failed move could erase it: enrol it by `virsh "
-        "migrate`");
-  }
-  const Result<std::string> local = libvirt::local_xml(*found);
-  if (!local) return fail(local.error());
-  const Result<std::string> definition =
-      ::virDomainIsPersistent(found->get()) == 0 ? std::string() : libvirt::defined_xml(*found);
-  if (!definition) return fail(definition.error());
-  const auto description = Description::parse(as_it_runs(*live, *local) + *definition);
+  const Result<Description> description = describe_candidate(domain.host(), *found);
   return description ? domain.check(*description) : fail(description.error());
 }
 
@@ -40,6 +25,27 @@ void allow_reverts(const Domain& domain, const std::string& name) {
 }
 
 }  // namespace
+
+Result<Description> describe_candidate(const HostSettings& host, const libvirt::Handle& domain) {
+  // Otherwise a handover would keep the definition only in a process that may crash.
+  if (!host.can_pin()) return fail("the agent can't write in " + host.libvirt_definitions);
+  if (::virDomainIsActive(domain.get()) != 1) return fail("the domain is not running");
+  const Result<std::string> live = libvirt::live_xml(domain);
+  if (!live) return fail(live.error());
+  if (!own_ram::is_used_by(host, *live)) return fail("the domain is another guest's");
+  // A libvirtd that starts in a handover finds no definition, and goes by the live domain.
+  if (has_erasable_tpm(*live)) {
+    return fail(
+        "its TPM lacks persistent_state='yes', so a failed move could erase it: enrol it by `virsh "
+        "migrate`");
+  }
+  const Result<std::string> local = libvirt::local_xml(domain);
+  if (!local) return fail(local.error());
+  const Result<std::string> definition =
+      ::virDomainIsPersistent(domain.get()) == 0 ? std::string() : libvirt::defined_xml(domain);
+  if (!definition) return fail(definition.error());
+  return Description::parse(as_it_runs(*live, *local) + *definition);
+}
 
 Result<std::string> local_xml_of(const Domain& domain) {
   const Result<libvirt::Handle> found = domain.finder()();
@@ -59,8 +65,6 @@ Result<> check_plain_disks(const HostSettings& host, const std::string& local_xm
 Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, Domain& domain,
                     Qmp& monitor, bool owners_stay) {
   if (const std::optional<Notes> earlier = Notes::read()) return *earlier;
-  // Otherwise a handover would keep the definition only in a process that may crash.
-  if (!host.can_pin()) return fail("the agent can't write in " + host.libvirt_definitions);
   if (const Result<> allowed = check_policy(domain); !allowed) return fail(allowed.error());
   const Result<std::string> local = local_xml_of(domain);
   if (!local) return fail(local.error());

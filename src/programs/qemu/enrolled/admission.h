@@ -11,6 +11,9 @@ namespace ferry::qemu::enrolled {
 Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, Domain& domain,
                     Qmp& monitor, bool owners_stay);
 
+// The first of those checks. It only reads, and gives what the host's policy is to judge.
+Result<Description> describe_candidate(const HostSettings& host, const libvirt::Handle& domain);
+
 // What a domain must meet beside the host's policy, since Ferry did not choose how its disks were
 // opened. A disk may be plugged in later, so each offer looks again.
 Result<> check_plain_disks(const HostSettings& host, const std::string& local_xml,

@@ -185,8 +185,10 @@ bool is_qualified_version(int64_t major, int64_t minor) {
 Result<> check_version(Qmp& monitor) {
   const Result<Json> answer = monitor.call("query-version");
   if (!answer) return fail(answer.error());
-  const int64_t major = number_at(*answer, "/qemu/major");
-  const int64_t minor = number_at(*answer, "/qemu/minor");
+  return check_version(number_at(*answer, "/qemu/major"), number_at(*answer, "/qemu/minor"));
+}
+
+Result<> check_version(int64_t major, int64_t minor) {
   if (is_qualified_version(major, minor)) return {};
   return fail(fmt::format(
       "it runs under QEMU {}.{}, and only {} is qualified for this: enrol it by `virsh migrate`",

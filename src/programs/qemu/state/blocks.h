@@ -10,6 +10,7 @@ namespace ferry::qemu {
 // Fails unless Ferry has been tested with this version of QEMU as a source that it did not start.
 // Nothing promises that the human monitor's words, or the saved stream, stay as they are.
 Result<> check_version(Qmp& monitor);
+Result<> check_version(int64_t major, int64_t minor);
 bool is_qualified_version(int64_t major, int64_t minor);
 
 // A block that only QEMU writes, such as a card's ROM or the tables that firmware reads.

@@ -1,0 +1,42 @@
+#include "programs/qemu/checks/hindrances.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "programs/qemu/checks/local_paths.h"
+#include "programs/qemu/checks/policy.h"
+
+namespace ferry::qemu {
+
+Result<std::vector<std::string>> find_hindrances(const libvirt::Handle& domain,
+                                                 const std::string& running) {
+  std::vector<std::string> reasons;
+  // under_ferry() would hide it, but a disk that is plugged in later gets QEMU's default.
+  if (is_under_ferry(running) && has_disk_with_default_cache(running)) {
+    reasons.emplace_back("a writable disk was plugged in without the cache mode 'none'");
+  }
+  if (has_erasable_tpm(running)) {
+    reasons.emplace_back("its TPM lacks persistent_state='yes', so a failed move could erase it");
+  }
+  if (const Result<> own = check_tpm_state_is_local(running); !own) reasons.push_back(own.error());
+  const int snapshots = ::virDomainSnapshotNum(domain.get(), 0);
+  if (const Result<> known = libvirt::check(snapshots); !known) return fail(known.error());
+  if (snapshots > 0) reasons.emplace_back("libvirt keeps snapshots of it, which can't follow it");
+  const int checkpoints = ::virDomainListAllCheckpoints(domain.get(), nullptr, 0);
+  if (const Result<> known = libvirt::check(checkpoints); !known) return fail(known.error());
+  if (checkpoints > 0) {
+    reasons.emplace_back("libvirt keeps checkpoints of it, which can't follow it");
+  }
+  std::ranges::copy(find_shared_sockets(running), std::back_inserter(reasons));
+  return reasons;
+}
+
+wire::Machine needs_of(const Description& description, const HostCpu* host_cpu) {
+  wire::Machine machine = wire::outline_running(parse_xml(description.text()));
+  if (host_cpu != nullptr) host_cpu->add_needs(machine);
+  add_policy_needs(description.live, machine);
+  add_policy_needs(description.definition, machine);
+  return machine;
+}
+
+}  // namespace ferry::qemu
