@@ -8,6 +8,11 @@
 #include "wire/vm.h"
 
 namespace ferry::wire {
+namespace {
+
+constexpr uint64_t kMostPaddingOfARegion = 2 * kMiB / kPageBytes;  // in pages
+
+}  // namespace
 
 bool is_enrolled(const GuestCondition& condition) {
   return condition.unmovable() == kOutsideFerry && (condition.trouble() == GuestCondition::NONE ||
@@ -42,6 +47,12 @@ uint64_t pages_of(const Census& census, const VmSpec& guest) {
   return 0;
 }
 
+bool has_memory_of(const Census& census, const VmSpec& guest) {
+  const uint64_t its_own = pages_of(census, guest);
+  const auto regions = static_cast<uint64_t>(guest.regions_size());
+  return its_own > 0 && guest.pages() <= its_own + regions * kMostPaddingOfARegion;
+}
+
 uint64_t pages_beyond(const Census& census, const VmSpec& guest) {
   return guest.pages() - std::min(guest.pages(), pages_of(census, guest));
 }
@@ -58,7 +69,7 @@ std::string keeps_a_namesake(std::string_view name) {
 }
 
 Result<> take_outline(const Census& census, VmSpec& guest) {
-  constexpr uint64_t kMostPaddingPages = kMostRegions * 2 * kMiB / kPageBytes;
+  constexpr uint64_t kMostPaddingPages = kMostRegions * kMostPaddingOfARegion;
   for (const Census::Domain& domain : census.domains()) {
     if (domain.name() != name_of(guest)) continue;
     VmSpec outline;

@@ -36,7 +36,10 @@ bool is_clear(const Census& census);
 uint64_t pages_of(const Census& census);
 // Of the domain that this guest would stand for, which needs no room beside the guest's own.
 uint64_t pages_of(const Census& census, const VmSpec& guest);
-// What that guest adds to them. A census lists a domain for a moment after it has been enrolled.
+// Whether that domain has the guest's memory already, so that even a full host has room for it.
+bool has_memory_of(const Census& census, const VmSpec& guest);
+// What that guest adds to the census's pages. A census lists a domain for a moment after it has
+// been enrolled.
 uint64_t pages_beyond(const Census& census, const VmSpec& guest);
 
 // Of the domain of that name, or empty if none is listed.

@@ -473,7 +473,7 @@ BUGS = [
     Bug(
         "room-before-memory",
         "a guest is launched while its room is still being freed",
-        [host("host_guests.cc", "machine_.pages_held() > state_.memory_pages() || ", "")],
+        [host("host_guests.cc", "if (lacks_room || ", "if ((lacks_room && false) || ")],
     ),
     Bug(
         "cordon-tried-once",

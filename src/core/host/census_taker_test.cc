@@ -53,6 +53,21 @@ TEST_F(HostCensus, ADomainThatStartedSinceTheLastLookKeepsTheHostFromSayingSafe)
   EXPECT_TRUE(host->report().safe_to_reboot());
 }
 
+TEST_F(HostCensus, AnOvercommittedHostLaunchesTheGuestOfADomainThatItRuns) {
+  wire::Hypervisor hypervisor;
+  hypervisor.set_qemu_version("7.2.19");
+  host->set_hypervisor(hypervisor);
+  for (const char* name : {"a", "b", "c"}) start_domain(name);
+  ticks(10);
+  held = 3 * kGuestPages;
+  wire::Orders orders;
+  wire::VmSpec& spec = *orders.add_create()->mutable_spec() = spec_of("c");
+  spec.mutable_machine();
+  host->obey(orders);
+  EXPECT_EQ(host->report().outcomes_size(), 0);
+  EXPECT_EQ(std::ranges::count(actions, std::string("attach")), 1);
+}
+
 TEST_F(HostCensus, AFailedProbeLeavesWhatWasKnownOfTheHypervisor) {
   wire::Hypervisor known;
   known.set_qemu_version("7.2.19");

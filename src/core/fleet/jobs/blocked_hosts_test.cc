@@ -71,6 +71,17 @@ TEST_F(BlockedHosts, ADomainNeedsNoSecondRoomToBeEnrolledWhereItIs) {
       rig.command(R"(create_vm {id: "legacy" host: "r0h0" memory_mib: 1536 machine {}})").has_vm());
 }
 
+TEST_F(BlockedHosts, AnOvercommittedHostTakesOnlyTheDomainsThatItRuns) {
+  rig.hosts["r0h0"].self.mutable_hypervisor()->set_qemu_version("7.2.19");
+  start_domain(3072);
+  const auto create = [&](const std::string& request) {
+    return rig.command("create_vm { host: 'r0h0' machine {} " + request + " }");
+  };
+  EXPECT_THAT(create("id: 'other' memory_mib: 64").error().message(), HasSubstr("no room"));
+  EXPECT_THAT(create("id: 'legacy' memory_mib: 3074").error().message(), HasSubstr("no room"));
+  EXPECT_TRUE(create("id: 'legacy' memory_mib: 3072").has_vm());
+}
+
 TEST_F(BlockedHosts, AnEvacuationMovesWhatItCanAndFailsByTheDomainsName) {
   rig.create("guest", "r0h0", 512);
   start_domain();

@@ -26,8 +26,10 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
   if (!host.status->takes_guests) return "is not in service";
   if (!may_receive(model, host, nullptr)) return "has a patch that is in doubt";
   const uint64_t its_own = wire::pages_of(host.report->census(), spec);
-  if (host.status->used_pages + spec.pages() > host.status->recorded.memory_pages + its_own)
+  if (!wire::has_memory_of(host.report->census(), spec) &&
+      host.status->used_pages + spec.pages() > host.status->recorded.memory_pages + its_own) {
     return "has no room";
+  }
   wire::Seats seats = seats_of(spec, *host.report);
   if (has_a_pool(*host.report)) seats = with_unbound_memory(std::move(seats), spec);
   if (its_own == 0 && !node_room_of(host).fits(seats)) {

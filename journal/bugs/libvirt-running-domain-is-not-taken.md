@@ -1,0 +1,13 @@
+# libvirt-running-domain-is-not-taken: domains that libvirt moves could not be enrolled
+
+**Partly fixed.** Found by a model that used Ferry as its user would.
+
+**How it showed.** On a host that was overcommitted by half, none of three domains could be enrolled.
+
+**Cause.** The leader and the agent each asked for room, though the domain had its memory already.
+
+**Fix.** A guest that stands for a running domain of its host needs no room.
+
+**Cost.** None. A destination must still have room for all of a VM's memory, and an idle VM still grows to its full size as it moves.
+
+**Test.** `running_domain_is_not_taken`.
