@@ -36,3 +36,7 @@ The inspection calls the functions that an enrolment and a move's regular look c
 
 A move proves that storage is shared by a lock on each disk, which takes a pair of hosts. The report compares an id of each folder instead, which can be wrong both ways, so no plan rests on it.
 It has one other use: a guest with a disk in a local folder that no other host has does not count against a patched destination. Three such guests would otherwise fail a sound canary, and halt the roll.
+
+## QEMU's namespace
+A list of harmless arguments would never be complete, since most options of QEMU can name a file. So a host accepts the whole namespace as one risk, or none of it.
+The risk is among a VM's needs and a host's offers, so the planner sends such a VM only to hosts that accept it.

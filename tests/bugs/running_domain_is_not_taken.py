@@ -1,6 +1,7 @@
 """Ferry refuses running domains that `virsh migrate` moves, so their host can't be emptied.
 
-With `overcommitted` three domains have half as much memory again as their host.
+With `overcommitted` three domains have half as much memory again as their host. With `namespace` one has a
+`qemu:commandline`, which its hosts allow.
 """
 
 import sys
@@ -10,14 +11,18 @@ from libvirt_rig import run
 from stock_domains import StockRack
 
 SCENE = sys.argv[1]
+NAMES = {"overcommitted": ["idle-0", "idle-1", "idle-2"], "namespace": ["tuned"]}
+ARGUMENTS = "<qemu:arg value='-fw_cfg'/><qemu:arg value='name=opt/x,string=y'/>"
 
 
 def check() -> Optional[str]:
-    rack = StockRack(hosts_per_rack=3, host_memory_mib=1024, overcommit=True)
+    risks = "root-qemu,qemu-namespace" if SCENE == "namespace" else None
+    rack = StockRack(risks=risks, hosts_per_rack=3, host_memory_mib=1024, overcommit=True)
     source = rack.all[0]
-    names = [f"idle-{number}" for number in range(3)]
+    names = NAMES[SCENE]
+    more = f"<qemu:commandline>{ARGUMENTS}</qemu:commandline>" if risks else ""
     for name in names:
-        rack.run_domain(source, name, mib=512)
+        rack.run_domain(source, name, mib=512 if SCENE == "overcommitted" else 32, more=more)
     if (done := rack.ferry("enrol all")).returncode != 0:
         return f"they were not all enrolled: {done.text!r}"
     rack.await_fit(f"evacuate {source.name}")

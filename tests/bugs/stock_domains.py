@@ -27,7 +27,7 @@ class StockRack(Fleet):
         for host in self.all:
             host.flags["vm-folders"] += f",{STORAGE},{LOCAL}"
             if risks:
-                host.flags["vm-risks"] = ",".join(filter(None, [host.flags.get("vm-risks"), risks]))
+                host.flags["vm-risks"] = risks
             host.local = host.libvirt.folder / LOCAL.relative_to("/")
             host.local.mkdir()
             # The agent must see the same /var/lib as its libvirt.

@@ -14,6 +14,7 @@
 #include "io/memory/write_tracker.h"
 #include "programs/qemu/checks/apparmor.h"
 #include "programs/qemu/checks/host_cpu.h"
+#include "programs/qemu/checks/policy.h"
 #include "programs/qemu/checks/qualification.h"
 #include "programs/qemu/links/domain_xml.h"
 #include "programs/qemu/links/libvirt.h"
@@ -81,6 +82,7 @@ Result<> ask_libvirt(const HostSettings& settings, wire::Hypervisor& host) {
   offer(wire::kBridge, bridges);
   offer(wire::kMemoryLayout, {wire::kInRegions});
   if (settings.accepts(HostSettings::kSanlock)) host.add_offers(kSanlockRisk);
+  if (settings.accepts(HostSettings::kQemuNamespace)) offer(kRisk, {HostSettings::kQemuNamespace});
   offer(wire::kDevice, settings.devices);
   for (const std::string& folder : settings.folders) {
     offer(wire::kFolder, {std::filesystem::path(folder) / ""});

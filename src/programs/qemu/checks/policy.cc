@@ -162,6 +162,19 @@ pugi::xml_node without_metadata(const pugi::xml_document& document) {
   return document.child("domain");
 }
 
+// Returns whether it had any. What they hold goes to QEMU as it is, so no check of it would be
+// sound.
+bool remove_qemu_sections(pugi::xml_node domain) {
+  constexpr std::string_view kNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
+  if (domain.attribute("xmlns:qemu").value() != kNamespace) return false;
+  bool any = false;
+  for (const char* name :
+       {"qemu:capabilities", "qemu:commandline", "qemu:deprecation", "qemu:override"}) {
+    while (domain.remove_child(name)) any = true;
+  }
+  return any;
+}
+
 void check_devices(pugi::xml_node domain, const HostSettings& host,
                    std::vector<std::string>& reasons) {
   for (const std::string& kind : unusual_devices(domain)) {
@@ -180,6 +193,12 @@ std::vector<std::string> find_reasons(const std::string& xml, const HostSettings
   const pugi::xml_node domain = without_metadata(document);
 
   std::vector<std::string> reasons;
+  if (remove_qemu_sections(domain) && !host.accepts(HostSettings::kQemuNamespace)) {
+    reasons.emplace_back(
+        "it has elements of QEMU's XML namespace, such as qemu:commandline, and the host's "
+        "vm-risks "
+        "lacks 'qemu-namespace'");
+  }
   for (const auto& [xpath, reason, only_hinders_moves] : kRefusals) {
     if ((is_to_move || !only_hinders_moves) && domain.select_node(xpath))
       reasons.emplace_back(reason);
@@ -265,6 +284,7 @@ void add_policy_needs(const std::string& xml, wire::Machine& machine) {
     machine.add_needs(wire::feature(kind, name));
     if (machine.ByteSizeLong() > wire::kMaxMachineBytes) machine.mutable_needs()->RemoveLast();
   };
+  if (remove_qemu_sections(domain)) add(kRisk, HostSettings::kQemuNamespace);
   for (const std::string& kind : unusual_devices(domain)) add(wire::kDevice, kind);
   for (const std::string& file : select(domain, kFiles)) {
     const fs::path path = fs::path(file).lexically_normal();

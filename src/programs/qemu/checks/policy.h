@@ -4,6 +4,7 @@
 // another host, so whatever is not known to be harmless is refused.
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "programs/qemu/links/domain_xml.h"
@@ -11,6 +12,8 @@
 #include "wire/machine.pb.h"
 
 namespace ferry::qemu {
+
+constexpr std::string_view kRisk = "risk";  // a kind of need, as in wire::feature()
 
 // Every reason why the domain can't move safely, or why this host does not allow it.
 std::vector<std::string> find_obstacles(const std::string& xml, const HostSettings& host);

@@ -117,6 +117,23 @@ TEST_F(Policy, ADefinitionNeedOnlyBeAllowed) {
   EXPECT_THAT(with("/etc/shadow"), ElementsAre(HasSubstr("vm-folders")));
 }
 
+TEST_F(Policy, OnlyAHostThatAcceptsTheRiskTakesQemusNamespace) {
+  const auto domain = [](const std::string& uri, const std::string& more = "") {
+    return "<domain xmlns:qemu='" + uri + "'><name>web</name>" + more +
+           "<qemu:commandline><qemu:arg value='/etc/a'/></qemu:commandline></domain>";
+  };
+  const std::string qemus = "http://libvirt.org/schemas/domain/qemu/1.0";
+  EXPECT_THAT(find_obstacles(domain(qemus), host), ElementsAre(HasSubstr("vm-risks")));
+  host.risks = {HostSettings::kQemuNamespace};
+  EXPECT_THAT(find_obstacles(domain(qemus), host), IsEmpty());
+  EXPECT_THAT(find_obstacles(domain("other"), host), Contains(HasSubstr("namespace")));
+  EXPECT_THAT(find_obstacles(domain(qemus, "<qemu:other/>"), host),
+              Contains(HasSubstr("namespace")));
+  wire::Machine machine;
+  add_policy_needs(domain(qemus), machine);
+  EXPECT_THAT(machine.needs(), Contains("the risk 'qemu-namespace'"));
+}
+
 TEST_F(Policy, NoProgramCanBeNamed) {
   EXPECT_THAT(with_device("<interface type='bridge'><script path='/var/a'/></interface>"),
               ElementsAre(HasSubstr("script")));

@@ -31,9 +31,10 @@ void HostSettings::declare_options(CLI::App& app) {
   // Admits hosts and VMs that lack a guard; there is no gain to measure. Off because such a QEMU
   // can stall its host's moves, and such a lease loses its version. Name one if you trust your VMs,
   // or if nothing but Ferry starts them. See journal/bugs/libvirt-missing-guards-fail-open.md.
-  app.add_option("--vm-risks", risks, "What to accept: root-qemu, sanlock")
+  // With qemu-namespace, a domain's XML can have QEMU open any file. See journal/readiness.md.
+  app.add_option("--vm-risks", risks, "What to accept: root-qemu, sanlock, qemu-namespace")
       ->delimiter(',')
-      ->check(CLI::IsMember({kRootQemu, kSanlock}));
+      ->check(CLI::IsMember({kRootQemu, kSanlock, kQemuNamespace}));
   app.add_option("--libvirt", libvirt, "The URI of this host's libvirt");
   app.add_option("--libvirt-definitions", libvirt_definitions, "Where it keeps each NAME.xml");
   // Lets VMs under KVM move in hybrid mode, and so stall less, on a host that has not been
@@ -53,8 +54,6 @@ std::vector<std::string> HostSettings::to_arguments() const {
   if (hybrid_under_kvm) arguments.emplace_back("--hybrid-under-kvm=true");
   return arguments;
 }
-
-bool HostSettings::accepts(const char* risk) const { return std::ranges::count(risks, risk) > 0; }
 
 std::filesystem::path HostSettings::pin_of(const std::string& domain) const {
   return std::filesystem::path(libvirt_definitions) / (domain + ".xml.new");

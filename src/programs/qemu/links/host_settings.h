@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -27,7 +28,7 @@ struct HostSettings {
 
   void declare_options(CLI::App& app);
   std::vector<std::string> to_arguments() const;
-  bool accepts(const char* risk) const;
+  bool accepts(const char* risk) const { return std::ranges::count(risks, risk) > 0; }
 
   // See ChangeGuard.
   std::filesystem::path pin_of(const std::string& domain) const;
