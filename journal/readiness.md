@@ -40,3 +40,12 @@ It has one other use: a guest with a disk in a local folder that no other host h
 ## QEMU's namespace
 A list of harmless arguments would never be complete, since most options of QEMU can name a file. So a host accepts the whole namespace as one risk, or none of it.
 The risk is among a VM's needs and a host's offers, so the planner sends such a VM only to hosts that accept it.
+
+## Names
+| option | why not, or why |
+| --- | --- |
+| Let a guest have any name | Names are in URLs, selectors and stored keys, and an older leader would refuse the whole guest. |
+| Rename the domain | libvirt can't rename one that runs, and its orchestrator would lose it. |
+| **Make the guest's name from the domain's, and keep both** | Only the agent and `ferry-qemu` need libvirt's. An older destination refuses the VM before it stops, since its XML has another name. |
+
+The limit of 99 bytes is that of a census, which must fit in one packet. KubeVirt's longest names have 127.

@@ -2,11 +2,11 @@
 
 **Partly fixed.** Found by a model that used Ferry as its user would.
 
-**How it showed.** On a host that was overcommitted by half, none of three domains could be enrolled.
+**How it showed.** On a host that was overcommitted by half, none of three domains could be enrolled. Nor could one with `qemu:commandline`, or with a space or over 63 letters in its name.
 
 **Cause.** The leader and the agent each asked for room, though the domain had its memory already.
 
-**Fix.** A guest that stands for a running domain of its host needs no room.
+**Fix.** A guest that stands for a running domain of its host needs no room. For the others, see [the design](../readiness.md#names).
 
 **Cost.** None. A destination must still have room for all of a VM's memory, and an idle VM still grows to its full size as it moves.
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "wire/domain_names.h"
 #include "wire/regions.h"
 #include "wire/texts.h"
 #include "wire/vm.h"
@@ -42,7 +43,7 @@ uint64_t pages_of(const Census& census) {
 
 uint64_t pages_of(const Census& census, const VmSpec& guest) {
   for (const Census::Domain& domain : census.domains()) {
-    if (guest.has_machine() && domain.name() == name_of(guest)) return domain.pages();
+    if (guest.has_machine() && domain.name() == domain_name_of(guest)) return domain.pages();
   }
   return 0;
 }
@@ -71,7 +72,11 @@ std::string keeps_a_namesake(std::string_view name) {
 Result<> take_outline(const Census& census, VmSpec& guest) {
   constexpr uint64_t kMostPaddingPages = kMostRegions * kMostPaddingOfARegion;
   for (const Census::Domain& domain : census.domains()) {
-    if (domain.name() != name_of(guest)) continue;
+    if (guest_name_for(domain.name()) != name_of(guest)) continue;
+    // A process that libvirt does not list is called PROGRAM[PID].
+    if (domain.outline().empty() && domain.name().ends_with(']')) {
+      return fail("runs that VM without libvirt, or can't outline it");
+    }
     VmSpec outline;
     if (!outline.ParseFromString(domain.outline()) || outline.pages() < guest.pages() ||
         outline.pages() > guest.pages() + kMostPaddingPages) {
@@ -81,6 +86,7 @@ Result<> take_outline(const Census& census, VmSpec& guest) {
     if (const Result<> sound = check_regions(outline); !sound) {
       return fail("can't outline that domain: " + sound.error());
     }
+    note_domain_name(domain.name(), guest);
     guest.set_pages(outline.pages());
     guest.set_vcpus(outline.vcpus());
     *guest.mutable_regions() = outline.regions();

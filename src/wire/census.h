@@ -42,7 +42,7 @@ bool has_memory_of(const Census& census, const VmSpec& guest);
 // been enrolled.
 uint64_t pages_beyond(const Census& census, const VmSpec& guest);
 
-// Of the domain of that name, or empty if none is listed.
+// Of the domain whose guest would have that name, or empty if none is listed.
 std::string_view uuid_in(const Census& census, std::string_view name);
 // It follows the name of a host.
 std::string keeps_a_namesake(std::string_view name);

@@ -1,7 +1,7 @@
 """Ferry refuses running domains that `virsh migrate` moves, so their host can't be emptied.
 
 With `overcommitted` three domains have half as much memory again as their host. With `namespace` one has a
-`qemu:commandline`, which its hosts allow.
+`qemu:commandline`, which its hosts allow. With `names` they have names that no guest can have.
 """
 
 import sys
@@ -11,7 +11,11 @@ from libvirt_rig import run
 from stock_domains import StockRack
 
 SCENE = sys.argv[1]
-NAMES = {"overcommitted": ["idle-0", "idle-1", "idle-2"], "namespace": ["tuned"]}
+NAMES = {
+    "overcommitted": ["idle-0", "idle-1", "idle-2"],
+    "namespace": ["tuned"],
+    "names": ["Finance DB (prod)", "R&D, lab", "namespace_" + "long-" * 17],
+}
 ARGUMENTS = "<qemu:arg value='-fw_cfg'/><qemu:arg value='name=opt/x,string=y'/>"
 
 

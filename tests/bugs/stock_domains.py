@@ -3,6 +3,7 @@
 import time
 from pathlib import Path
 from typing import Any
+from xml.sax.saxutils import escape
 
 from fleet import Fleet, until
 from libvirt_rig import boot_sector
@@ -53,7 +54,7 @@ class StockRack(Fleet):
         ((host.local if local else STORAGE) / file).write_bytes(BOOTS.ljust(1 << 20, b"\0"))
         (xml := STORAGE / f"{file}.xml").write_text(
             f"""<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
-            <name>{name}</name><memory unit='MiB'>{mib}</memory><vcpu>1</vcpu>
+            <name>{escape(name)}</name><memory unit='MiB'>{mib}</memory><vcpu>1</vcpu>
             <os><type arch='x86_64' machine='pc'>hvm</type></os><features><acpi/><apic/></features>
             <devices><disk type='file'><driver name='qemu' type='raw' cache='{cache}'/>
               <source file='{(LOCAL if local else STORAGE) / file}'/><target dev='vda' bus='virtio'/>

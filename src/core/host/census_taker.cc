@@ -47,7 +47,7 @@ void CensusTaker::refresh(Task task) {
 std::set<std::string> names_of_real_vms(const std::map<Guest::Key, GuestPtr>& guests) {
   std::set<std::string> names;
   for (const auto& [key, guest] : guests) {
-    if (guest->spec().has_machine()) names.insert(wire::name_of(guest->spec()));
+    if (guest->spec().has_machine()) names.insert(wire::domain_name_of(guest->spec()));
   }
   return names;
 }

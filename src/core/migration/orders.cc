@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "core/migration/record.h"
+#include "wire/domain_names.h"
 #include "wire/regions.h"
 #include "wire/vm.h"
 
@@ -10,6 +11,9 @@ namespace ferry::migration {
 Result<> check_spec(const wire::VmSpec& spec) {
   if (!is_valid_name(spec.vm())) return fail("the VM's id is not valid");
   if (!is_valid_name(wire::name_of(spec))) return fail("the VM's name is not valid");
+  if (!spec.domain_name().empty() && wire::guest_name_for(spec.domain_name()) != spec.name()) {
+    return fail("its domain's name is not valid");
+  }
   if (spec.pages() == 0 || spec.pages() > kMaxImagePages) return fail("its size is out of range");
   if (spec.vcpus() == 0 || spec.vcpus() > kMaxVcpus) return fail("its vCPUs are out of range");
   if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("its description is too long");

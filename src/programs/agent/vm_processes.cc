@@ -13,6 +13,7 @@
 #include "base/files.h"
 #include "base/units.h"
 #include "wire/census.h"
+#include "wire/domain_names.h"
 #include "wire/texts.h"
 
 namespace ferry::agent {
@@ -46,19 +47,8 @@ std::string value_of(const std::string& arguments, const std::string& option) {
   return at == std::string::npos ? "" : &arguments[at + option.size() + 2];
 }
 
-// libvirt gives `-name guest=NAME,...`, and doubles each comma of the name.
 std::string domain_in(const std::string& arguments) {
-  constexpr std::string_view kPrefix = "guest=";
-  const std::string value = value_of(arguments, "-name");
-  std::string name;
-  for (size_t at = kPrefix.size(); value.starts_with(kPrefix) && at < value.size(); ++at) {
-    if (value[at] == ',') {
-      ++at;
-      if (value[at] != ',') break;
-    }
-    name += value[at];
-  }
-  return wire::name_in_census(name);
+  return wire::name_in_census(wire::name_in_qemus_option(value_of(arguments, "-name")));
 }
 
 // Gives that many KiB as pages.

@@ -18,6 +18,7 @@
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/observe/observer.h"
 #include "core/fleet/status/job_views.h"
+#include "wire/domain_names.h"
 #include "wire/features.h"
 #include "wire/machine.h"
 #include "wire/regions.h"
@@ -230,7 +231,7 @@ void inherit(const wire::VmSpec& old, const api::VmRequest& request, wire::VmSpe
 
 Reply create(Model& model, const api::VmRequest& request) {
   if (!is_valid_name(request.id())) {
-    return refuse(Error::invalid, "{}", kRuleForNames);
+    return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-', '_' or '.'");
   }
   if (request.memory_mib() == 0 || request.memory_mib() > kMaxMemoryMib ||
       request.vcpus() > kMaxVcpus || request.anti_affinity().size() > kMaxNameBytes) {
@@ -251,6 +252,7 @@ Reply create(Model& model, const api::VmRequest& request) {
   if (request.has_machine()) *spec.mutable_machine() = request.machine();
   *spec.mutable_regions() = request.regions();
   const bool enrols = request.has_machine() && wire::is_running_domain_workload(request.workload());
+  if (request.has_machine()) wire::note_domain_name(wire::name_in_xml(request.workload()), spec);
   const Members<Vm> earlier = model.vms_called(request.id());
   const Vm* again = find(model.vms(), request.uid());
   // A domain runs though its guest has shut down, as after `virsh snapshot-revert`.

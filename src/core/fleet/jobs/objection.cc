@@ -2,6 +2,7 @@
 
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/model/node_room.h"
+#include "wire/domain_names.h"
 #include "wire/features.h"
 #include "wire/machine.h"
 #include "wire/regions.h"
@@ -54,7 +55,7 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
 }
 
 std::string objection_to_enrolment(const Model& model, const Host& host, wire::VmSpec spec) {
-  if (!is_valid_name(spec.name())) return kRuleForNames;
+  if (!is_valid_name(spec.name())) return wire::kRuleForDomainNames;
   for (const Vm* other : model.vms_called(spec.name())) {
     if (is_off_on(*other, host.id) || has_failed_for_good(*other)) continue;
     return "there is already a VM '" + spec.name() + "'";

@@ -7,8 +7,6 @@
 
 namespace ferry::fleet {
 
-constexpr const char* kRuleForNames = "a name has 1 to 63 letters, digits, '-', '_' or '.'";
-
 // It has shut down, and any start since then has failed.
 bool is_off(const Vm& vm);
 // So a running domain of its name there is that VM, started again.

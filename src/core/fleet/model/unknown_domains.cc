@@ -1,11 +1,12 @@
 #include "core/fleet/model/unknown_domains.h"
 
+#include "wire/domain_names.h"
 #include "wire/machine.h"
 
 namespace ferry::fleet {
 
 const Vm* failed_enrolment_of(const Model& model, const Host& host, const UnknownDomain& domain) {
-  for (const Vm* vm : model.vms_called(domain.name())) {
+  for (const Vm* vm : model.vms_called(wire::guest_name_for(domain.name()))) {
     if (vm->status->state == api::Vm::failed && &vm->host() == &host) return vm;
   }
   return nullptr;
@@ -13,7 +14,8 @@ const Vm* failed_enrolment_of(const Model& model, const Host& host, const Unknow
 
 wire::VmSpec spec_of(const Model& model, const Host& host, const UnknownDomain& domain) {
   wire::VmSpec spec;
-  spec.set_name(domain.name());
+  spec.set_name(wire::guest_name_for(domain.name()));
+  wire::note_domain_name(domain.name(), spec);
   spec.set_pages(to_mib(domain.pages()) * kMiB / kPageBytes);
   spec.set_vcpus(1);
   spec.set_huge_pages(true);

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "core/fleet/status/concerns.h"
+#include "wire/domain_names.h"
 
 namespace ferry::fleet {
 namespace {
@@ -56,7 +57,7 @@ std::unordered_map<std::string_view, std::vector<Run>> started_domains(const Mod
 
 bool has_migrated_in(const Run& run) {
   return std::ranges::any_of(run.host->report->census().domains(), [&](const auto& domain) {
-    return domain.name() == run.domain->name() && domain.has_migrated_in();
+    return wire::guest_name_for(domain.name()) == run.domain->name() && domain.has_migrated_in();
   });
 }
 

@@ -10,6 +10,10 @@ Row enrolment_row(const Json& item) {
   std::string done = "enrolled";
   if (field(item, "vm").is_null())
     done = flag(item, "checked") ? "would be enrolled" : "would be tried";
+  if (const std::string id = text(field(item, "vm"), "id");
+      !id.empty() && id != text(item, "domain")) {
+    done += " as " + id;
+  }
   for (const std::string& warning : texts(item, "warnings")) done += "; but " + warning;
   const std::string error = text(item, "error");
   return {text(item, "host"), text(item, "domain"), error.empty() ? done : error};

@@ -7,6 +7,7 @@
 #include "programs/controller/api/handlers.h"
 #include "programs/controller/api/requests.h"
 #include "wire/census.h"
+#include "wire/domain_names.h"
 #include "wire/labels.h"
 
 namespace ferry::controller {
@@ -150,8 +151,8 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
       items_.push_back({{"host", host.id()}, {"domain", domain.name()}});
       if (request_.dry_run() && host.has_readiness()) {
         foretell(host.readiness(), domain.name(), items_.back().as_object());
-      } else if (!is_valid_name(domain.name())) {
-        items_.back().as_object()["error"] = "a name has 1 to 63 letters, digits, '-', '_' or '.'";
+      } else if (!is_valid_name(wire::guest_name_for(domain.name()))) {
+        items_.back().as_object()["error"] = wire::kRuleForDomainNames;
       } else if (!request_.dry_run()) {
         create({{"row", items_.size() - 1},
                 {"cell", host.cell()},
@@ -186,7 +187,7 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
   void create(const json::object& creation) {
     const auto row = creation.at("row").to_number<size_t>();
     api::VmRequest vm;
-    vm.set_id(items_.at(row).at("domain").as_string().c_str());
+    vm.set_id(wire::guest_name_for(items_.at(row).at("domain").as_string().c_str()));
     vm.set_host(items_.at(row).at("host").as_string().c_str());
     vm.set_memory_mib(creation.at("memory_mib").to_number<uint32_t>());
     *vm.mutable_labels() = request_.labels();

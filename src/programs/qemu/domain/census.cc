@@ -12,6 +12,7 @@
 #include "programs/qemu/links/domain_xml.h"
 #include "programs/qemu/links/libvirt.h"
 #include "wire/census.h"
+#include "wire/domain_names.h"
 #include "wire/machine.h"
 #include "wire/packet.h"
 #include "wire/regions.h"
@@ -54,7 +55,7 @@ Result<> add_identities(const libvirt::Connection& connection, wire::Census& cen
   size_t bytes = census.ByteSizeLong() + kFieldBytes;
   for (const libvirt::Handle& domain : *domains) {
     wire::Census::Identity identity;
-    identity.set_name(::virDomainGetName(domain.get()));
+    identity.set_name(wire::guest_name_for(::virDomainGetName(domain.get())));
     std::array<char, VIR_UUID_STRING_BUFLEN> uuid{};
     if (::virDomainGetUUIDString(domain.get(), uuid.data()) != 0) return libvirt::check(-1);
     identity.set_uuid(uuid.data());

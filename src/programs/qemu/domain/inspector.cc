@@ -12,6 +12,7 @@
 #include "programs/qemu/enrolled/admission.h"
 #include "programs/qemu/enrolled/blocks.h"
 #include "wire/census.h"
+#include "wire/domain_names.h"
 #include "wire/packet.h"
 #include "wire/texts.h"
 
@@ -133,10 +134,11 @@ void Inspector::refresh(const Subjects& subjects) {
 void Inspector::add_to(wire::Census& census, const Subjects& subjects) {
   if (host_.folders.empty()) return;
   refresh(subjects);
-  std::map<std::string, const Verdict*> by_name;  // as the census has it
+  std::map<std::string, const Verdict*> by_name;  // as a Domain has it, and as an Identity does
   for (const auto& entry : subjects) {
     if (const Verdict* verdict = verdict_on(last_, entry)) {
       by_name[wire::name_in_census(entry.first)] = verdict;
+      by_name[wire::guest_name_for(entry.first)] = verdict;
     }
   }
   size_t used = census.ByteSizeLong() + kFieldBytes;

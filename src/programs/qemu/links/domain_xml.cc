@@ -119,6 +119,13 @@ std::string to_text(pugi::xml_node node) {
   return text.str();
 }
 
+std::string escaped(const std::string& text) {
+  pugi::xml_document document;
+  pugi::xml_node words = document.append_child("text").append_child(pugi::node_pcdata);
+  words.set_value(text.c_str());
+  return to_text(words);
+}
+
 std::vector<std::string> select(pugi::xml_node node, const char* xpath) {
   const pugi::xpath_query whole_text("string(.)");
   std::vector<std::string> found;

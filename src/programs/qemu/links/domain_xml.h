@@ -41,6 +41,7 @@ struct Description {
 // Text that is not XML gives an empty document.
 pugi::xml_document parse_xml(const std::string& text);
 std::string to_text(pugi::xml_node node);
+std::string escaped(const std::string& text);  // to stand between two tags
 // The text of each element or attribute that the XPath finds.
 std::vector<std::string> select(pugi::xml_node node, const char* xpath);
 std::string select_one(pugi::xml_node node, const char* xpath);

@@ -10,6 +10,8 @@
 #include <mutex>
 #include <utility>
 
+#include "programs/qemu/links/domain_xml.h"
+
 namespace ferry::qemu::libvirt {
 namespace {
 
@@ -49,7 +51,7 @@ struct Step {
         cookie(fmt::format(
             "<qemu-migration><name>{}</name><uuid>{}</uuid><hostname>ferry</hostname>"
             "<hostuuid>66657272-7966-4572-b279-666572727921</hostuuid></qemu-migration>",
-            migration.name, migration.uuid)) {}
+            escaped(migration.name), migration.uuid)) {}
   Step(const Step&) = delete;
   Step& operator=(const Step&) = delete;
   ~Step() { std::free(answer); }

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <functional>
 #include <string>
 
 namespace ferry::qemu {
@@ -11,7 +12,11 @@ namespace ferry::qemu {
 // use such a name, so each side checks the other's user.
 inline sockaddr_un rendezvous_for(const std::string& domain) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  ("ferry-qemu/" + domain).copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  constexpr size_t kRoom = sizeof address.sun_path - 1;
+  std::string name = "ferry-qemu/" + domain;
+  if (name.size() > kRoom)
+    name = "ferry-qemu/long/" + std::to_string(std::hash<std::string>{}(domain));
+  name.copy(&address.sun_path[1], kRoom);
   return address;
 }
 

@@ -19,6 +19,7 @@
 #include "programs/qemu/messages.pb.h"
 #include "programs/qemu/preload/preload.h"
 #include "programs/qemu/preload/preload_ram.h"
+#include "wire/domain_names.h"
 #include "wire/packet.h"
 
 namespace ferry::qemu {
@@ -31,10 +32,8 @@ constexpr const char* kAgentUser = "ferry-agent";
 
 // Empty when libvirt only asks what QEMU can do.
 std::string domain_in(const Arguments& arguments) {
-  constexpr std::string_view kPrefix = "guest=";
   const auto option = std::ranges::find(arguments, "-name");
-  if (arguments.end() - option < 2 || !option[1].starts_with(kPrefix)) return "";
-  return option[1].substr(kPrefix.size(), option[1].find(',') - kPrefix.size());
+  return arguments.end() - option < 2 ? "" : wire::name_in_qemus_option(option[1]);
 }
 
 auto refuse(const std::string& domain) {
