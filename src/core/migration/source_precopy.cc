@@ -40,6 +40,7 @@ bool Source::precopy_is_over(Agreed& agreed, Time now) {
     send(kUrgentLane, now).message.mutable_again();
   }
   if (step == Step::kAnotherPass) {
+    meter_.on_another_pass();
     passed_at_ = now;
     note("another_pass", {{"passes", precopy_.passes()}, {"dirty_pages", precopy_.dirty_pages()}});
   }
