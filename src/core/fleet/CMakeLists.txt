@@ -1,4 +1,4 @@
-ferry_protos(ferry_fleet_messages api.proto records.proto)
+ferry_protos(ferry_fleet_messages api.proto records.proto timing.proto)
 target_link_libraries(ferry_fleet_messages PUBLIC ferry_messages)
 
 ferry_library(ferry_concerns status/concerns.cc LINKS ferry_fleet_messages)

@@ -110,6 +110,22 @@ records::Job& Model::edit(const Job& job) {
   return job.record.value_;
 }
 
+timing::Part& Model::edit_timing(const Job& job) {
+  for_next_write_.jobs.emplace(job.id);
+  return *job.record.value_.mutable_timing();
+}
+
+bool Model::has_unsaved_figures() const {
+  return !for_next_write_.jobs.empty() || !for_next_write_.migrations.empty();
+}
+
+void Model::save_figures() {
+  unsaved_.hosts.merge(for_next_write_.hosts);
+  unsaved_.migrations.merge(for_next_write_.migrations);
+  unsaved_.jobs.merge(for_next_write_.jobs);
+  for_next_write_ = {};
+}
+
 const Job& Model::add_job(const records::Job& record) {
   const Job& job = add(jobs_, record.view().id());
   edit(job) = record;
