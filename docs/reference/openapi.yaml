@@ -352,6 +352,13 @@ paths:
                 allOf: [{$ref: "#/components/schemas/Page"}]
                 properties: {items: {type: array, items: {$ref: "#/components/schemas/Sample"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/time:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    get:
+      summary: Where the job's time has gone. docs/guides/time.md explains it
+      responses:
+        "200": {description: The table, content: {application/json: {schema: {$ref: "#/components/schemas/JobTime"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/pause:
     parameters: [{$ref: "#/components/parameters/id"}]
     post: {summary: Start no more moves, responses: *job}
@@ -671,6 +678,12 @@ components:
         started_at: {type: number}
         ended_at: {type: number}
         copy_began_at: {type: number, description: "When its pre-copy began, which ends the waiting in `preparing`. Absent if the leader that planned it saw none"}
+        copying_s: {type: number, description: "The time in which it had a path, and was free to send. This and the next five are absent until its source has reported them"}
+        waiting_s: {type: number, description: The rest of its time so far}
+        bytes_sent: {type: integer, description: Repeats included}
+        bytes_per_s: {type: number, description: "`bytes_sent` over `copying_s`"}
+        passes: {type: integer, description: "Of pre-copy, with the one under way"}
+        written_bytes_per_s: {type: number, description: "The mean rate at which its guest has spoiled copies. Absent in post-copy mode"}
         epoch: {type: integer}
         pauses: {type: integer}
         paused_for_s: {type: number}
@@ -822,6 +835,100 @@ components:
         was_restored: {type: boolean, description: "The store was restored while it ran, so its figures lack what it had done since the backup"}
         waiting: {$ref: "#/components/schemas/Waiting"}
         next: {type: string, description: Present if more guests wait; pass it as `after`}
+    JobTime:
+      type: object
+      description: Moments are in seconds from the job's submission. An empty list is left out
+      required: [job, job_s, has_ended, moves]
+      properties:
+        job: {type: string}
+        job_s: {type: number}
+        has_ended: {type: boolean}
+        cells_left_out: {type: array, items: {type: string}, description: "Those that kept no times, or that have been removed or have forgotten the job"}
+        phases:
+          type: array
+          items:
+            type: object
+            properties:
+              kind: {type: string, enum: [began, emptied, back]}
+              words: {type: string}
+              hosts: {type: integer}
+              done: {type: integer, description: Those of them that have reached it}
+              half_s: {type: number, description: "Like the next two, it is absent until so many have"}
+              nine_tenths_s: {type: number}
+              last_s: {type: number}
+        tail_s: {type: number, description: From 90% empty to the last}
+        tail_share: {type: number, description: Of the time until the last was empty}
+        moves:
+          type: object
+          properties:
+            ended: {type: integer}
+            aborted: {type: integer}
+            for_each_guest: {type: number, description: Completed moves over moved guests}
+            copying_at_once: {type: number, description: The mean}
+            median_s: {type: number, description: "Of completed moves, from their planning to their end"}
+            slowest_s: {type: number, description: 1% took longer}
+            median_bytes_per_s: {type: number}
+            slowest_bytes_per_s: {type: number, description: 10% were slower}
+        emptying_at_once: {type: number, description: The mean number of hosts}
+        doings:
+          type: array
+          description: What hosts did while they were being emptied. More kinds may come
+          items:
+            type: object
+            properties:
+              kind: {type: string, enum: [sending, wasted, paused, stopped, prepared, reserving, no_room, unordered, emptied, unwatched]}
+              words: {type: string}
+              seconds: {type: number}
+              share: {type: number}
+        slow_hosts:
+          type: array
+          description: "Up to ten, the costliest first"
+          items:
+            type: object
+            properties:
+              host: {type: string}
+              rack: {type: string}
+              way: {type: string, enum: [sends, receives]}
+              bytes_per_s: {type: number, description: The most that it has been seen to carry}
+              usual_bytes_per_s: {type: number}
+              lost_s: {type: number}
+              or_its_peer: {type: string, description: "The two had only each other, so either may be the slow one"}
+        last_hosts:
+          type: array
+          description: Up to five. Those that are not empty come first
+          items:
+            type: object
+            properties:
+              host: {type: string}
+              began_s: {type: number}
+              empty_s: {type: number}
+              bytes_moved: {type: integer}
+              moves: {type: integer, description: That have ended}
+              aborted: {type: integer}
+              bytes_per_s: {type: number, description: While it was sending}
+              why: {type: string, description: "What cost it the most time, beside the usual host"}
+              why_s: {type: number}
+        longest_moves:
+          type: array
+          description: "Up to five, by their time in copying and paused. Most figures are as in a Migration"
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              vm: {type: string}
+              source: {type: string}
+              destination: {type: string}
+              state: {type: string}
+              copying_s: {type: number}
+              paused_s: {type: number, description: As far as the leader at its end had seen}
+              waiting_s: {type: number, description: The rest}
+              bytes_moved: {type: integer}
+              bytes_sent: {type: integer}
+              bytes_per_s: {type: number}
+              passes: {type: integer}
+              written_bytes_per_s: {type: number}
+              why: {type: string}
+              why_s: {type: number}
     Sample:
       type: object
       required: [time, bytes_done, stall_s, paused]

@@ -268,6 +268,7 @@ def test_a_refusal_in_one_cell_keeps_a_job_out_of_the_other(api):
     assert api.get("/v1/hosts/a1h0")["state"] == "in_service"
 
     wait_until(lambda: api.get(f"{path}/history")["items"], "the job has been sampled")
+    assert api.insist("GET", f"{path}/time", None)["phases"][0]["hosts"] == 2
     assert api.insist("POST", f"{path}/resume")["state"] == "running"
     waiting = wait_until(
         lambda: api.items("/v1/hosts", "state=patching"), "a host awaits its patch"

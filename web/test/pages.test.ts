@@ -1,7 +1,7 @@
 // What the pages make of the controller's answers.
 
 import { expect, test } from "vitest";
-import type { Job, Migration, Vm } from "../src/api/types";
+import type { Job, JobTime, Migration, Vm } from "../src/api/types";
 import { aHost, aJob, aStatus, stage } from "./stage";
 
 const aGuest = (more: Partial<Vm> = {}): Vm => ({
@@ -198,6 +198,20 @@ test("a failed job counts the memory of its lost guests, and never shows 100%", 
   await tab.shows("1 GiB of 3 GiB");
   await tab.visit("/jobs/two");
   await tab.shows("99%");
+});
+
+test("a slow host stands out on the overview, and its job's page has the whole table", async () => {
+  const speeds = { bytes_per_s: 90e6 / 8, usual_bytes_per_s: 400e6 / 8, lost_s: 13 };
+  const time: JobTime = {
+    has_ended: false,
+    phases: [{ kind: "emptied", words: "were empty", hosts: 4, done: 3, half_s: 5 }],
+    slow_hosts: [{ host: "h2", rack: "r0", way: "receives", ...speeds }],
+  };
+  const tab = await stage("/", { jobs: [aJob("one")], "jobs/one/time": time });
+  await tab.shows("h2 in r0 receives at 90 Mbit/s, where 400 Mbit/s is usual");
+  expect(await tab.page.getByText("were empty").count()).toBe(0);
+  await tab.visit("/jobs/one");
+  await tab.page.getByRole("row", { name: "were empty 5 s not yet not yet 3 of 4" }).waitFor();
 });
 
 test("a single move has no hosts to count", async () => {

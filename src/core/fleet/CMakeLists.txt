@@ -28,6 +28,7 @@ ferry_library(ferry_fleet
   dispatch/survey.cc dispatch/survey_guests.cc dispatch/survey_bystanders.cc dispatch/look_ahead.cc
   dispatch/move_intents.cc dispatch/dry_run.cc dispatch/dispatch.cc
   model/storage.cc dispatch/readiness.cc
+  timing/spread.cc timing/report.cc timing/speeds.cc timing/part.cc timing/timekeeper.cc
   orders.cc cell.cc
   LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_transport ferry_wire)
 
@@ -52,6 +53,7 @@ ferry_test(fleet_test
   observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
   planner/planner_test.cc planner/full_cells_test.cc
+  timing/spread_test.cc timing/timing_test.cc
   cell_test.cc
   LINKS ferry_fleet_testing)
 target_compile_definitions(fleet_test PRIVATE FERRY_DOCS="${PROJECT_SOURCE_DIR}/docs")

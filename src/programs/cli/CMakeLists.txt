@@ -3,12 +3,12 @@ find_package(CLI11 REQUIRED)
 find_package(CURL REQUIRED)
 
 ferry_library(ferry_cli child.cc config_file.cc json.cc server.cc
-  text/explain.cc text/csv.cc text/format.cc text/live_view.cc text/wording.cc
+  text/explain.cc text/csv.cc text/format.cc text/live_view.cc text/time_table.cc text/wording.cc
   client/api.cc client/client.cc client/http.cc
   setup/authorities.cc setup/checkup.cc setup/fleet_folder.cc setup/laggards.cc
   LINKS ferry_config ferry_net ferry_wire Boost::json CURL::libcurl)
 
-ferry_test(cli_test text/explain_test.cc text/format_test.cc LINKS ferry_cli)
+ferry_test(cli_test text/explain_test.cc text/format_test.cc text/time_table_test.cc LINKS ferry_cli)
 
 # What the programs with subcommands share. CLI11 is slow to compile, and nothing here need be fast.
 ferry_library(ferry_commands commands/command.cc LINKS ferry_cli CLI11::CLI11)

@@ -36,6 +36,13 @@ class Observer:
         for move in moves or []:
             self._records.add("moves", vm=move["vm"], id=move["id"], stall_s=move["stall_s"])
 
+    def record_time_table(self):
+        """The API's own account of where the job's time went, if it gives one."""
+        for line in self._records.read("job")[-1:]:
+            if line["state"] == "completed":
+                if table := self._api.get(f"/v1/jobs/{line['job']['id']}/time"):
+                    self._records.add("time_tables", **table)
+
     def _look(self):
         asked = time.time()
         for vm in self._api.items("/v1/vms") or []:

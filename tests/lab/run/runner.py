@@ -157,6 +157,7 @@ class Runner(BaseRunner):
         self._background.stop()
         self._take_stock()
         self._observer.record_moves()
+        self._observer.record_time_table()
 
     def _begin_job(self):
         fleet, job, say = self._fleet, self._plan.scenario.job, self._narrator.say

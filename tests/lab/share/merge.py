@@ -11,7 +11,7 @@ from tests.lab.share import outside
 from tests.lab.share.clock import Correction
 from tests.lab.share.layout import Layout
 
-_KINDS = "answers calls copies cores counters exits job losses moves patches plain_tcp silences status usage".split()
+_KINDS = "answers calls copies cores counters exits job losses moves patches plain_tcp silences status time_tables usage".split()
 _TIME_KEYS = ("time", "asked", "began")
 
 

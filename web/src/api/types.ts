@@ -112,6 +112,11 @@ export interface Vm {
 export interface Migration {
   id: string;
   copy_began_at?: number;
+  waiting_s?: number;
+  copying_s?: number;
+  bytes_per_s?: number;
+  passes?: number;
+  written_bytes_per_s?: number;
   job?: string;
   vm_uid?: string;
   vm: string;
@@ -182,6 +187,66 @@ export interface JobRequest {
   not_after?: number;
   bandwidth_mbit?: number;
   patch_level?: string;
+}
+
+export interface JobTime {
+  has_ended: boolean;
+  cells_left_out?: string[];
+  phases?: {
+    kind: string;
+    words: string;
+    hosts: number;
+    done: number;
+    half_s?: number;
+    nine_tenths_s?: number;
+    last_s?: number;
+  }[];
+  tail_s?: number;
+  tail_share?: number;
+  moves?: {
+    ended: number;
+    aborted: number;
+    for_each_guest: number;
+    median_s?: number;
+    slowest_s?: number;
+    median_bytes_per_s?: number;
+    slowest_bytes_per_s?: number;
+  };
+  doings?: { kind: string; words: string; seconds: number; share: number }[];
+  slow_hosts?: {
+    host: string;
+    rack: string;
+    way: "sends" | "receives";
+    bytes_per_s: number;
+    usual_bytes_per_s: number;
+    lost_s: number;
+    or_its_peer?: string;
+  }[];
+  last_hosts?: {
+    host: string;
+    began_s: number;
+    empty_s?: number;
+    bytes_moved: number;
+    moves: number;
+    aborted: number;
+    bytes_per_s?: number;
+    why?: string;
+    why_s: number;
+  }[];
+  longest_moves?: {
+    id: string;
+    vm: string;
+    source: string;
+    destination: string;
+    state: string;
+    waiting_s: number;
+    copying_s: number;
+    bytes_per_s?: number;
+    passes: number;
+    written_bytes_per_s?: number;
+    why?: string;
+    why_s: number;
+  }[];
 }
 
 export interface Waiting {

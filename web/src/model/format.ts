@@ -47,6 +47,10 @@ export function duration(seconds: number) {
   return `${Math.floor(minutes / 60)} h${minutes % 60 > 0 ? ` ${minutes % 60} min` : ""}`;
 }
 
+/** These two are empty for a figure that is not known. */
+export const rateOf = (bytesPerS?: number) => (bytesPerS === undefined ? "" : rate(bytesPerS));
+export const timeOf = (seconds?: number) => (seconds === undefined ? "" : duration(seconds));
+
 /** Gives a range while silent hosts leave some of the stall unmeasured. It is divided among
  * `guests`. */
 export function stall({ stall_s, stall_at_most_s = 0 }: Job | Migration, guests = 1) {

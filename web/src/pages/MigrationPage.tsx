@@ -9,9 +9,11 @@ import {
   moment,
   number,
   percent,
+  rateOf,
   sentence,
   some,
   stall,
+  timeOf,
   words,
 } from "../model/format";
 import { isPaused } from "../model/progress";
@@ -198,6 +200,13 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
                       {percent(arrived(m))} <small>of {bytes(m.bytes_total)}</small>
                     </>
                   ),
+                Waiting: timeOf(m.waiting_s) || "–",
+                Copying: timeOf(m.copying_s) || "–",
+                Rate: rateOf(m.bytes_per_s) || "–",
+                ...(!!m.passes && {
+                  Passes: m.passes,
+                  "Guest writes": rateOf(m.written_bytes_per_s) || "–",
+                }),
                 "Pages missing": pagesMissing(m),
                 "Blocked vCPUs": m.ended_at ? "–" : (m.blocked_vcpus ?? "unknown"),
                 Stall: stall(m),

@@ -9,6 +9,7 @@ import { Loaded, Panel } from "../parts/basics";
 import { Concerns } from "../parts/Concerns";
 import { FleetMap, HostLegend } from "../parts/FleetMap";
 import { JobPanel } from "../parts/JobPanel";
+import { JobTimePanel } from "../parts/JobTime";
 import { MigrationTable, WaitingTable } from "../parts/listings";
 import { Loss } from "../parts/losses";
 import { link } from "../route";
@@ -17,8 +18,9 @@ const MOST_EVENTS = 18;
 // The reasons for waiting come one for each guest, which is a long answer.
 const WAITING_EVERY_MS = 3000;
 
-function Lately({ lines }: { lines: number }) {
-  const events = usePoll("", () => getItems<FleetEvent>(`/events?limit=${MOST_EVENTS}`));
+function Lately({ lines, job = "" }: { lines: number; job?: string }) {
+  const query = new URLSearchParams({ limit: `${MOST_EVENTS}`, ...(job && { job }) });
+  const events = usePoll(job, () => getItems<FleetEvent>(`/events?${query}`));
   return (
     <Panel title="Lately" aside={<a href={link("events")}>All events</a>}>
       <ul class="lately">
@@ -56,8 +58,12 @@ export function Overview({
 }) {
   const jobs = usePoll("", () => getAll<Job>("/jobs", { partial: "true" }));
   const hosts = doubtedAll(usePoll("", () => getAll<Host>("/hosts", { partial: "true" })));
-  const moving = usePoll("", () =>
-    getAll<Migration>("/migrations", { active: "true", partial: "true" }),
+  const moving = usePoll(jobId ?? "", () =>
+    getAll<Migration>("/migrations", {
+      active: "true",
+      partial: "true",
+      ...(jobId && { job: jobId }),
+    }),
   );
 
   const all = jobs.value ?? [];
@@ -113,13 +119,21 @@ export function Overview({
               <WaitingTable waiting={waiting} />
             </Panel>
           )}
-          <Lately lines={job && waiting.length === 0 ? MOST_EVENTS : MOST_EVENTS / 2} />
+          <Lately lines={job && waiting.length === 0 ? MOST_EVENTS : MOST_EVENTS / 2} job={jobId} />
         </div>
       </div>
+      {job && <JobTimePanel job={job} inFull={!!jobId} />}
       <Panel title="Fleet" aside={<HostLegend hosts={hosts.value ?? []} />}>
         <Loaded from={hosts}>{(hosts) => <FleetMap hosts={hosts} paused={paused} />}</Loaded>
       </Panel>
-      <Panel title="In flight" aside={<a href={link("migrations")}>All migrations</a>}>
+      <Panel
+        title="In flight"
+        aside={
+          <a href={link("migrations", { job: jobId ?? "" })}>
+            {jobId ? "All its migrations" : "All migrations"}
+          </a>
+        }
+      >
         <Loaded from={moving}>
           {(migrations) => <MigrationTable migrations={migrations} first={10} />}
         </Loaded>

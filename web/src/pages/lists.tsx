@@ -51,14 +51,18 @@ export function JobList() {
 }
 
 export function MigrationList({ query }: Props) {
-  const { state = "" } = query;
-  const migrations = usePoll(state, () =>
-    getAll<Migration>("/migrations", { partial: "true", ...(state && { state }) }),
+  const { state = "", job = "" } = query;
+  const migrations = usePoll(`${state} ${job}`, () =>
+    getAll<Migration>("/migrations", {
+      partial: "true",
+      ...(state && { state }),
+      ...(job && { job }),
+    }),
   );
   const states = ["postcopy", "paused", "completed", "aborted", "lost"];
   return (
     <Panel
-      title="Migrations"
+      title={job ? `Migrations of job ${job}` : "Migrations"}
       aside={<Choices page="migrations" query={query} name="state" values={states} />}
     >
       <Loaded from={migrations}>{(all) => <MigrationTable migrations={all} />}</Loaded>

@@ -5,10 +5,12 @@ import {
   moment,
   number,
   percent,
+  rateOf,
   sentence,
   share,
   some,
   stall,
+  timeOf,
 } from "../model/format";
 import { isPaused } from "../model/progress";
 import { byName, groupBy } from "../model/lists";
@@ -79,6 +81,11 @@ export function MigrationTable({ migrations, first }: { migrations: Migration[];
           </>
         ),
         Memory: (m) => mebibytes(m.memory_mib),
+        Waiting: (m) => timeOf(m.waiting_s),
+        Copying: (m) => timeOf(m.copying_s),
+        Rate: (m) => rateOf(m.bytes_per_s),
+        Passes: (m) => m.passes || "",
+        "Guest writes": (m) => rateOf(m.written_bytes_per_s),
         "Blocked vCPUs": (m) => (m.ended_at ? "" : (m.blocked_vcpus ?? "unknown")),
         Stall: (m) => stall(m),
         Epoch: (m) => m.epoch || "",

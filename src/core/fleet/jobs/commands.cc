@@ -145,6 +145,7 @@ Reply submit(Model& model, const Command::SubmitJob& command) {
   view.set_created_at(model.unix_time());
   *view.mutable_cells() = command.cells();
   view.set_after_cell(command.after_cell());
+  record.mutable_timing();
   record.set_takes_turns(command.takes_turns());
   record.set_awaits_news(command.is_late());
   record.set_store(model.leadership.store);

@@ -4,6 +4,7 @@
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/pending.h"
 #include "core/fleet/jobs/symptoms.h"
+#include "core/fleet/timing/timekeeper.h"
 
 namespace ferry::fleet {
 namespace {
@@ -132,6 +133,7 @@ void transition(Model& model, const Host& host, Turn turn) {
         .vouched = row.to == kChecking ? attempt.visit.vouched : std::nullopt};
   }
   attempt.stage = row.to;
+  Timekeeper(model).note_stage(host);
   if (const Job* job = model.job_of(host)) note_level(model, *job, host);
 }
 

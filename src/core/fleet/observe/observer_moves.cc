@@ -9,6 +9,7 @@ using wire::Outcome;
 constexpr Duration kSampleTime = 200ms;
 constexpr uint64_t kOldNewsMs = 2000;  // an end that is told of sooner is dated as it is heard
 constexpr size_t kSecondRunsAnnounced = 100;  // for each host, in one term
+constexpr double kLargestCount = 0x1p46;      // so that no sum of them is too large for a record
 
 bool is_sound_side(const wire::MigrationSpec& spec, wire::Role role, const Host& host) {
   return is_valid_name(spec.id()) && is_sound(spec.vm()) && is_valid_name(spec.source()) &&
@@ -30,6 +31,30 @@ void note_stale_frames(Progress& progress, const wire::MigrationReport& report) 
   uint32_t& own = report.role() == wire::SOURCE ? progress.sources_stale_frames : at_destination;
   own = std::max<uint32_t>(own, std::min<uint64_t>(report.stale_frames(), INT32_MAX));
   progress.figures.set_stale_frames(progress.sources_stale_frames + at_destination);
+}
+
+// A new leader starts from the record, which is behind the source unless that has restarted since.
+void note_sources_counts(Progress& progress, const wire::MigrationReport& report) {
+  if (report.role() != wire::SOURCE || !report.has_pages_sent()) return;
+  const Progress::Counted counted{.bytes = to_bytes(report.pages_sent()),
+                                  .copying_s = static_cast<double>(report.copying_ms()) / 1e3,
+                                  .later_passes = std::max(report.passes() - 1.0, 0.0)};
+  const Progress::Counted last = std::exchange(progress.counted, counted);
+  Progress::Counted& earlier = progress.counted_earlier;
+  if (counted.bytes < last.bytes || counted.copying_s < last.copying_s) {
+    earlier = {earlier.bytes + last.bytes, earlier.copying_s + last.copying_s,
+               earlier.later_passes + last.later_passes};
+  }
+  const auto plausible = [](double amount) { return std::min(amount, kLargestCount); };
+  api::Migration& figures = progress.figures;
+  figures.set_bytes_sent(std::max(figures.bytes_sent(), plausible(earlier.bytes + counted.bytes)));
+  figures.set_copying_s(
+      std::max(figures.copying_s(), plausible(earlier.copying_s + counted.copying_s)));
+  const double passes = (report.passes() > 0 ? 1 : 0) + earlier.later_passes + counted.later_passes;
+  figures.set_passes(std::max(figures.passes(), saturated<uint32_t>(passes)));
+  if (report.has_written_pages_per_s()) {
+    figures.set_written_bytes_per_s(plausible(to_bytes(report.written_pages_per_s())));
+  }
 }
 
 // What is left of a lost guest goes on waiting and calling its source until it is deleted. That is
@@ -255,6 +280,7 @@ void Observer::absorb_end(const Host& host, const Outcome& outcome) {
                                        migration->progress->figures.missing_ranges()));
   if (std::exchange(side.result, result) == result && !is_another_loss) return;
   side.reason = wire::reason_in(outcome);
+  migration->progress.value_.source_has_ended |= at_source;
   if (seen.source.reason.cause == wire::RAN_AFTER_COMMIT && has_all_arrived(*migration)) {
     note_second_run(*migration->source, migration->spec);
   }
@@ -308,6 +334,7 @@ void Observer::note_figures(const Migration& migration, const wire::MigrationRep
   figures.set_whole(figures.whole() || report.whole());
   figures.set_pauses(std::max(figures.pauses(), report.pauses()));
   note_stale_frames(progress, report);
+  note_sources_counts(progress, report);
   // Once the guest has started only the destination knows the stall, and it may report that after
   // the source has ended the move. Its latest figure is its best.
   const double stall_s = static_cast<double>(report.stall_us()) / 1e6;

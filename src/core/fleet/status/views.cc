@@ -30,6 +30,14 @@ wire::Reason doubt_about(const Migration& migration) {
   return is_refused ? because(wire::REFUSAL_UNHEARD) : wire::Reason();
 }
 
+// While its source is silent, the time since its last report shows as waiting.
+void add_pace(const Model& model, api::Migration& view) {
+  if (!view.has_copying_s()) return;
+  const double until = view.ended_at() > 0 ? view.ended_at() : model.unix_time();
+  view.set_waiting_s(std::max(until - view.started_at() - view.copying_s(), 0.0));
+  if (view.copying_s() > 0) view.set_bytes_per_s(view.bytes_sent() / view.copying_s());
+}
+
 void count_flights(const Model& model, const Job& job, api::Job& view) {
   api::Job::Vms& vms = *view.mutable_vms();
   for (const Migration* migration : model.totals->in_flight) {
@@ -289,6 +297,7 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
                                       : migration.spec.bandwidth_mbit());
   view.set_figures_age_s(figures_age_s(model, migration));
   view.set_stall_at_most_s(view.stall_s() + unmeasured_stall_s(model, migration));
+  add_pace(model, view);
   view.set_blocked_vcpus(view.blocked_vcpus());
   if (view.figures_age_s() > 0) view.clear_blocked_vcpus();
   if (!status.ended()) {
@@ -319,6 +328,8 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
       view.set_reason("waiting for the command that runs before each move");
     } else if (!status.committed && !migration.intent->released && migration.intent->ours()) {
       view.set_reason("prepared ahead, to go when its links are free");
+    } else if (migration.progress->source && migration.progress->source->waits_for_turn()) {
+      view.set_reason("waiting for its turn on its source's link");
     }
   }
   if (!in_full) {

@@ -193,6 +193,13 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
   }
   const uint64_t arrived =
       std::min(in.data_pages(), in.data_pages_arrived() + pages_per_step / slowdown);
+  const auto send = [&] {
+    if (measures) {
+      out->set_pages_sent(out->pages_sent() + arrived - in.data_pages_arrived());
+      out->set_copying_ms(out->copying_ms() + 50);
+    }
+    in.set_data_pages_arrived(arrived);
+  };
   if (in.state() == wire::REFUSING) {
     wire::set_reason(
         conclude(source, *origin, Outcome::ABORTED, std::exchange(origin->outbound, {})), refusal);
@@ -203,7 +210,7 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
     source.images.erase(vm);
   } else if (!out->committed()) {
     if (!origin->allowed || origin->ignores_stop) return;
-    if (precopies && arrived < in.data_pages()) return in.set_data_pages_arrived(arrived);
+    if (precopies && arrived < in.data_pages()) return send();
     out->set_committed(true);
     out->set_state(wire::HANDOVER);
     origin->guest.set_state(Guest::FROZEN);
@@ -212,7 +219,7 @@ void ModelHosts::step_inbound(Host& host, Image& image) {
     *image.guest.mutable_proofs() = origin->guest.proofs();
   } else {
     in.set_committed(true);
-    in.set_data_pages_arrived(arrived);
+    send();
     const bool whole = in.data_pages_arrived() == in.data_pages();
     in.set_state(whole ? wire::FINISHING : wire::TRANSFERRING);
     image.guest.set_state(whole ? Guest::RUNNING : Guest::SPLIT);

@@ -55,6 +55,7 @@ class ModelHosts {
   std::map<std::string, Host> hosts;
   std::map<std::string, int> creations;
   uint64_t pages_per_step = 16384;
+  bool measures = false;   // sources report their pages and their time, at 50 ms a step
   bool precopies = false;  // all but the last step's pages go before the handover
   std::map<std::string, uint64_t> uplink_slowdowns;  // by rack
   wire::Reason refusal{wire::REFUSED,

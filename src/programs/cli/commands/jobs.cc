@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "programs/cli/commands/commands.h"
+#include "programs/cli/text/time_table.h"
 #include "programs/cli/text/wording.h"
 
 namespace ferry::cli {
@@ -75,6 +76,13 @@ Exit watch(Client& client, const Json& given) {
   return watch_job(client, text(given, "id"));
 }
 
+Exit show_job_time(Client& client, const Json& given) {
+  const Json report = client.api().get(path_of("jobs", text(given, "id"), "/time"));
+  client.print(report, time_table(report));
+  const std::string left_out = list_text(report, "cells_left_out");
+  return left_out.empty() ? Exit::kOk : complain(Exit::kOk, "no times were kept in " + left_out);
+}
+
 Exit steer(const std::string& verb, Client& client, const Json& given) {
   const std::string id = text(given, "id");
   const Json job = client.api().post(path_of("jobs", id, "/" + verb), without(given, {"id"}));
@@ -94,6 +102,8 @@ void add_job_commands(Command& program) {
                               job_details});
   jobs.add_command_on("JOB", "watch", "Show its progress until it ends", watch).add_timeout();
   add_job_report_command(jobs);
+  jobs.add_command_on("JOB", "time", "Show where its time went, and which hosts were slow",
+                      show_job_time);
   const auto add = [&](const std::string& verb, const std::string& description) {
     return jobs.add_command_on("JOB", verb, description, std::bind_front(steer, verb));
   };

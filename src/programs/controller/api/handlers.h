@@ -48,6 +48,7 @@ void try_fences(const CallPtr& call, std::vector<Question> trials, OnAnswer on_a
 void list_jobs(const CallPtr& call);
 void show_job(const CallPtr& call);
 void show_job_history(const CallPtr& call);
+void show_job_time(const CallPtr& call);
 void change_job(const CallPtr& call);
 Handler steer(api::Command::CommandCase kind);
 

@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/text.h"
 #include "core/fleet/jobs/shares.h"
+#include "core/fleet/timing/report.h"
 #include "programs/controller/api/handlers.h"
 #include "programs/controller/api/requests.h"
 #include "programs/controller/jobs/job_parts.h"
@@ -29,13 +30,8 @@ void find_in_removed_cells(const CallPtr& call, const std::vector<Answer>& answe
   });
 }
 
-void find_job(const CallPtr& call, OnParts on_parts) {
-  Question question;
-  question.set_job(call->id);
-  question.set_receipt(call->question_for({}).receipt());
-  question.mutable_waiting()->set_after(call->parameter("after"));
-  question.mutable_waiting()->set_limit(waiting_wanted(*call) + 1);
-  call->parts.leaders.ask_for_page(question, [=](const std::vector<Answer>& answers) {
+Leaders::OnAnswers joining(const CallPtr& call, OnParts on_parts) {
+  return [=](const std::vector<Answer>& answers) {
     const std::vector<api::Job> parts = job_parts_in(answers);
     const bool whole = !parts.empty() && parts[0].cells_size() <= std::ssize(parts);
     if (!whole && call->failed(answers)) return;
@@ -47,7 +43,16 @@ void find_job(const CallPtr& call, OnParts on_parts) {
         cells.insert(answer.cell());
     }
     on_parts(answers, std::move(*job));
-  });
+  };
+}
+
+void find_job(const CallPtr& call, OnParts on_parts) {
+  Question question;
+  question.set_job(call->id);
+  question.set_receipt(call->question_for({}).receipt());
+  question.mutable_waiting()->set_after(call->parameter("after"));
+  question.mutable_waiting()->set_limit(waiting_wanted(*call) + 1);
+  call->parts.leaders.ask_for_page(question, joining(call, std::move(on_parts)));
 }
 
 // Gives the command for one cell's part.
@@ -224,6 +229,26 @@ void show_job_history(const CallPtr& call) {
                      {"paused", sample.paused}});
   }
   call->respond(200, {{"items", std::move(items)}});
+}
+
+void show_job_time(const CallPtr& call) {
+  Question question;
+  question.set_job(call->id);
+  question.set_wants_timing(true);
+  const auto respond = [call](const std::vector<Answer>& answers, const api::Job& job) {
+    std::vector<timing::Part> parts;
+    std::set<std::string> left_out(job.cells().begin(), job.cells().end());
+    for (const Answer& answer : answers) {
+      if (!answer.jobs().empty()) left_out.insert(answer.cell());
+      if (!answer.has_timing()) continue;
+      left_out.erase(answer.cell());
+      parts.push_back(answer.timing());
+    }
+    timing::Report report = fleet::report_on(job, parts, unix_seconds());
+    report.mutable_cells_left_out()->Assign(left_out.begin(), left_out.end());
+    call->respond(200, to_json(report));
+  };
+  call->parts.leaders.ask_all(question, joining(call, respond));
 }
 
 void change_job(const CallPtr& call) {

@@ -73,6 +73,7 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/jobs", submit_job},
       {"GET", "/v1/jobs/{id}", show_job, {"limit", "after"}},
       {"GET", "/v1/jobs/{id}/history", show_job_history},
+      {"GET", "/v1/jobs/{id}/time", show_job_time},
       {"POST", "/v1/jobs/{id}/pause", steer(Command::kPauseJob)},
       {"POST", "/v1/jobs/{id}/resume", steer(Command::kResumeJob)},
       {"POST", "/v1/jobs/{id}/cancel", steer(Command::kCancelJob)},

@@ -47,6 +47,9 @@ void find_job(const fleet::Cell& cell, const Question& question, Answer& answer)
   if (!job) return;
   page_waiting(*job, page);
   answer.mutable_jobs()->Add(std::move(*job));
+  if (!question.wants_timing()) return;
+  if (auto part = cell.timing_of(JobId(question.job())))
+    *answer.mutable_timing() = std::move(*part);
 }
 
 void note_absence(const fleet::Cell& cell, const std::string& vm, Answer& answer) {
