@@ -626,3 +626,6 @@ The form `late_list` of `test_it_arrives_byte_for_byte` slowed QEMU's log, and i
 ## The modes of moves between stock hosts
 `./dev stock` demanded post-copy for a guest with `svm`, and for a later move between hosts that are not qualified, or left that move out.
 Those moves now [go by QEMU's dirty log](logged-moves.md), so it demands hybrid mode, and makes every move on both releases. Its cuts and its checks of the guest are the same. This has had no independent check yet.
+## A prepared move and an old store
+`AParkedMoveThatWasCalledAbortedIsNotLetGoFromAnOldStore` demanded that a new leader aborts every prepared move, since the last might have called it aborted. It now demands that of a move that 0.4 planned.
+For the others, `prepared_moves_test.cc` gives the move up, loses that write, and demands that it never completes if it was shown as aborted. This has had no independent check yet.

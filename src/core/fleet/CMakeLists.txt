@@ -46,7 +46,7 @@ ferry_test(fleet_test
   jobs/steering_test.cc jobs/hidden_speed_test.cc jobs/canaries_test.cc
   jobs/prospects_test.cc model/experience_test.cc planner/pace_test.cc
   jobs/dead_ends_test.cc jobs/jobs_test.cc jobs/real_vms_test.cc jobs/rolls_test.cc
-  jobs/confirmed_test.cc jobs/put_off_test.cc jobs/weekend_test.cc
+  jobs/prepared_moves_test.cc jobs/confirmed_test.cc jobs/put_off_test.cc jobs/weekend_test.cc
   dispatch/pace_of_a_roll_test.cc dispatch/wide_roll_troubles_test.cc
   jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc jobs/unmovable_test.cc
   dispatch/readiness_test.cc

@@ -58,8 +58,8 @@ std::string why_against_rules(const Model& model, const Migration& migration) {
   if (!destination.host().empty() && !wire::selects(selector, labelled(destination))) {
     return "its destination no longer matches " + selector;
   }
-  const bool is_outdated =
-      intent.ours() && !intent.released && intent.planned_under != treatment.digest();
+  const bool is_outdated = (intent.ours() || intent.outlasts_leader) && is_parked(migration) &&
+                           intent.planned_under != treatment.digest();
   return is_outdated ? "the rules for its guest changed while it waited" : "";
 }
 
@@ -129,6 +129,7 @@ void start_move(Model& model, const Job& job, const Vm& vm, const Host& source,
     model.outbox.approvals.push_back({MigrationId(spec.id())});
   }
   intent.released = !parked && !intent.awaits_approval;
+  intent.outlasts_leader = parked && !intent.awaits_approval;  // no record has an approval
   if (intent.released) migration.released_at = model.now();
   intent.source_ordered_at = model.ask(source);
 }
@@ -140,14 +141,17 @@ void release_move(Model& model, const Migration& migration) {
   // One adopted from another leader goes on only if both of its sides are there.
   if (intent.released || (!intent.ours() && !(sides.source && sides.destination))) return;
   if (!intent.abort_reason.empty() && !migration.status->committed) return;
-  // If that leader never released it, it may have called it aborted, and the store have forgotten.
-  if (!intent.ours() && !sides.source->released() && !migration.status->committed &&
-      sides.figures.bytes_done() == 0) {
+  const bool was_held =
+      intent.ours() || (!sides.source->released() && !migration.status->committed &&
+                        sides.figures.bytes_done() == 0);
+  // Any other may have been called aborted, in a write that the store has lost.
+  const bool may_take_over = intent.outlasts_leader && !model.settings.before_move_command;
+  if (was_held && !intent.ours() && !may_take_over) {
     return abort_migration(model, migration,
                            because(wire::WITHDRAWN, "its leader left before letting it go"));
   }
   model.edit(migration).released = true;
-  if (intent.ours()) migration.released_at = model.now();
+  if (was_held) migration.released_at = model.now();
 }
 
 void withdraw_unwanted_moves(Model& model) {

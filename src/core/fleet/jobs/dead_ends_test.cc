@@ -173,7 +173,9 @@ TEST_F(DeadEnds, AParkedMoveThatWasCalledAbortedIsNotLetGoFromAnOldStore) {
   });
   ASSERT_NE(parked, source.images.end());
   const MigrationId id(parked->second.outbound->spec().id());
-  rig.elect();  // the last may have called it aborted, in a write that the store has lost
+  // A leader of 0.4 may have called it aborted, in a write that the store has lost.
+  rig.store.at("migration/" + id.value).mutable_migration()->clear_planned_under();
+  rig.elect();
   EXPECT_EQ(rig.finish().vms().moved(), 2u);
   EXPECT_EQ(rig.cell->migration(id)->state(), api::Migration::aborted);
 }

@@ -161,6 +161,12 @@ Reply change_job(Model& model, const Job& job, const api::Command::ChangeJob& co
     if (is_tighter && model.job_of(*migration) == &job && is_parked(*migration)) {
       withdraw_migration(model, *migration, "its job's ceiling was lowered");
     }
+    // Its hosts may have yet to tell a new leader that it is only prepared.
+    if (is_tighter && model.job_of(*migration) == &job && !migration->intent->ours() &&
+        migration->intent->outlasts_leader) {
+      model.edit(*migration).outlasts_leader = false;
+      model.save(*migration);
+    }
     model.recheck_orders(*migration->destination);
   }
   return show(model, job);

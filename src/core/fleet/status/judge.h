@@ -58,6 +58,7 @@ class Judge {
   static bool has_no_part(const Host& host, const wire::MigrationSpec& spec, wire::Role role);
   static bool source_gone(const Migration& migration);
   static bool destination_gone(const Migration& migration);
+  static bool may_be_taken_over(const Migration& migration);
   bool is_accounted_for(const Vm& vm) const;
   static const Host* overdue_host(const Vm& vm, const Verdict& verdict);
   static bool has_answered(const Place& place);
