@@ -14,6 +14,7 @@ enum class Feature {
   kTrialFences,        // a leader only judges a command whose fence is a trial
   kLastResortLeaders,  // a controller passes over one that its hosts could not reach
   kStandIns,           // a controller leaves alone the concerns that another announces for it
+  kLossLimits,         // a source keeps a move's `never_split` and `max_lost_ms`
   kEnd,
 };
 static_assert(static_cast<int>(Feature::kEnd) < 64);

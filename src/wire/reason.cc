@@ -21,6 +21,8 @@ std::string_view form_of(Cause cause) {
       return "the guest can't track its writes: {}";
     case STATE_TOO_LARGE:
       return "the guest's state is too large";
+    case OVER_LIMIT:
+      return "the guest can't move within its policy's limit: {}";
     case RAN_AFTER_COMMIT:
       return "the guest ran on its source after it had been handed over, so its pages there have "
              "changed";
@@ -102,6 +104,7 @@ Blame blame_for(Cause cause) {
     case RAN_AFTER_COMMIT:
     case DIED_BEFORE_COMMIT:
     case GUEST_RECALLED:
+    case OVER_LIMIT:
     case SOURCE_FAILED:
     case SOURCE_SLOW:
     case WITHDRAWN:

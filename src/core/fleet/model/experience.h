@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -137,7 +138,62 @@ struct StarvedUplink {
   double in = 0;
 };
 
+// One direction of a rack's uplink, which may carry so much less than its moves could send that
+// they no longer gain on their guests. The planner then has them take turns (planner/precedence.h).
+//
+// Slow hosts look the same at first. But if those are the cause, the uplink's total falls as soon
+// as some moves yield, and the guess is dropped.
+class NarrowUplink {
+ public:
+  static constexpr Duration kWindow = 3s;  // as long as a cycle of transport::Turns
+
+  // What one move over it has done since the last call.
+  struct Sample {
+    const Host* source = nullptr;
+    const Host* destination = nullptr;
+    Time at;
+    Duration elapsed{};
+    double bytes = 0;
+    double rate_alone = 0;   // that its hosts' links and its cap would allow
+    double least_share = 0;  // of that rate; see planner/links.h
+    bool yields = false;
+  };
+  void add(const Sample& sample);
+  void end_window(Time now);
+
+  double rate() const { return rate_; }  // 0 unless it is narrow
+
+ private:
+  struct Window {
+    double bytes = 0;
+    double bytes_alone = 0;
+    Time sampled_at;
+    Duration length{};       // in which it had any move
+    Duration yielded_for{};  // summed over its moves
+    double least_share = 0;
+    // With moves that had neither end in common, so that no one host explains a low total.
+    Duration shared_for{};
+    const Host* source = nullptr;  // of the first move at `sampled_at` that did not yield
+    const Host* destination = nullptr;
+    bool is_shared = false;  // at that time
+  };
+
+  Window window_;
+  double rate_ = 0;
+  Time confirmed_at_;
+  int idle_windows_ = 0;  // since moves last yielded to some purpose
+  Time disproved_until_;
+};
+
+struct NarrowUplinks {
+  NarrowUplink out;
+  NarrowUplink in;
+};
+
 struct CellExperience {
+  std::map<std::string, NarrowUplinks> narrow_uplinks;  // by rack
+  std::optional<Time> sampled_at;                       // for those
+  Time window_began_at;
   // By the names of source and destination. Only paths that have disappointed are listed.
   std::map<std::pair<std::string_view, std::string_view>, PathExperience> paths;
   std::vector<const Host*> slow_hosts;

@@ -175,6 +175,12 @@ struct Attempts {
   std::vector<std::pair<const Host*, Setbacks>> tried;  // the destinations of those that failed
   std::string last_failure;
   Rejections rejections;
+  struct OverLimit {  // see jobs/loss_limits.h
+    Time until;
+    std::string rules;  // the digest of those that it missed
+    std::string reason;
+  };
+  OverLimit over_limit;
 };
 
 }  // namespace ferry::fleet

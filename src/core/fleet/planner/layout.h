@@ -41,6 +41,9 @@ struct Layout {
     // The speed of a move over it each way, if it has proved slow; otherwise 0.
     double sent_mbit = 0;
     double received_mbit = 0;
+    // All that it carries each way, while that is known to hold busy guests back; otherwise 0.
+    double narrow_out_mbit = 0;
+    double narrow_in_mbit = 0;
   };
 
   // One that has lately been slow, or has failed.
@@ -120,6 +123,7 @@ struct Layout {
     bool keeps_failing = false;  // its moves do, as when they are vetoed
     uint64_t id = 0;
     bool awaits_its_step = false;  // of its job's course (course.h)
+    double written_mbit = 0;       // how fast it writes, if it will be pre-copied; 0 = unknown
 
     Risk risk_at(Index other) const {
       const auto found = std::ranges::find(tried, other, &std::pair<Index, Risk>::first);
@@ -141,13 +145,21 @@ struct Layout {
       kEnding,   // off its links by the time that an order could arrive
       kStalled,  // cut off, so its links are idle
     };
+    enum class Precedence { kGoes, kAwaitsSplit, kYields };  // see precedence.h
     Index source = 0;
     Index destination = 0;
     Index job = kNone;
     Stage stage = Stage::kRunning;
     Label label = 0;
     double seconds_left = 0;
-    bool may_stay = false;  // its guest has yet to start on the destination
+    bool may_stay = false;    // its guest has yet to start on the destination
+    double written_mbit = 0;  // as for a Guest
+    double used_share = 1;  // of its source's link, if it has been seen to leave much of that idle
+    // It is getting somewhere and nothing holds it, so that others may be made to wait for it.
+    bool takes_turns = false;
+    bool is_committed = false;
+    double started_at = 0;
+    Precedence precedence = Precedence::kGoes;  // as the last plan said
   };
 
   // A ceiling of 0 is none.

@@ -104,9 +104,9 @@ class Planner {
   // The oldest go first.
   void release_parked() {
     for (Index index = 0; index < layout_.flows.size(); ++index) {
-      const auto& [source, destination, job, stage, label, seconds_left, may_stay] =
-          layout_.flows[index];
-      if (stage != FlowStage::kParked) continue;
+      const Layout::Flow& flow = layout_.flows[index];
+      if (flow.stage != FlowStage::kParked) continue;
+      const auto [source, destination, job] = std::tuple(flow.source, flow.destination, flow.job);
       const bool is_test = layout_.hosts[source].under_test && !layout_.hosts[destination].suspect;
       const bool go = layout_.hosts[source].steady && layout_.hosts[destination].steady &&
                       !path_is_cut(source, destination) &&

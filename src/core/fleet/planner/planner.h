@@ -54,6 +54,7 @@ struct Moves {
   std::vector<Start> starts;
   std::vector<Index> leaves;  // stragglers whose guests should start again elsewhere
   std::vector<Wait> waits;    // for each guest that doesn't start
+  std::vector<Layout::Flow::Precedence> precedence;  // for each flow
 };
 
 // What to start now. Unless a job says `fill`, only what the links can serve at full speed: a guest
