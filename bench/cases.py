@@ -157,6 +157,18 @@ _GIANT = {
     },
 }
 
+# For each case in scenarios/writers, the most that a guest should lose there, in seconds.
+WRITERS = {
+    "brownout": 0.1,
+    "shared-uplink": 0.1,
+    "flap": 2,
+    "hung-receiver": 0.1,
+    "three-quarters": 0.1,
+    "twice": 3.4,
+    "rtt10": 0.06,
+    "rtt50": 0.3,
+}
+
 
 def _beside(name, flows, on_s, off_s, **fleet):
     """busy-short-bursts, with other traffic or other links."""
@@ -228,6 +240,10 @@ CASES = {
         Case("one-guest-uncapped", f"0.3 ferry {_RIVALS} iperf3-8", _ONE_GUEST, 5),
         Case("one-guest-500m", "0.3 ferry", _ONE_GUEST),
         Case("one-writer", "0.3-hybrid ferry hybrid qemu-hybrid", _HYBRID),
+        *(
+            Case(f"writer-{name}", "hybrid", _HYBRID, scenario=f"writers/{name}")
+            for name in WRITERS
+        ),
         Case("big-guest", f"{_EACH_RELEASE} {_FAST_RIVALS}", _LARGE),
         Case(
             "big-guest-100g",

@@ -4,7 +4,7 @@ import math
 import statistics
 from dataclasses import dataclass
 
-from bench.cases import CASES, SYSTEMS
+from bench.cases import CASES, SYSTEMS, WRITERS
 from bench.results import HIGHER_IS_BETTER
 
 _OVER_RUNS = {"median": statistics.median, "mean": statistics.mean, "worst": max, "best": min}
@@ -89,6 +89,10 @@ TARGETS = [
     Target("main-job-fallback", "stall_s.mean", "mean", Times(1, "0.3")),
     Target("main-job-fallback", "any_vcpu_stall_s.mean", "mean", Times(1, "0.3")),
     Target("main-job-fallback", "resume_s.max", "worst", 0.5),
+    *(
+        Target(f"writer-{name}", "lost_time_s.mean", "median", most_s, "hybrid")
+        for name, most_s in WRITERS.items()
+    ),
     Target("crowded-uplink", "lost_time_s.mean", "mean", 0.1, "hybrid"),
     *(
         Target(case, "cross_traffic_share", "median", 0.6, ceiling=2)

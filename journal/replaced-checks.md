@@ -629,3 +629,7 @@ Those moves now [go by QEMU's dirty log](logged-moves.md), so it demands hybrid 
 ## A prepared move and an old store
 `AParkedMoveThatWasCalledAbortedIsNotLetGoFromAnOldStore` demanded that a new leader aborts every prepared move, since the last might have called it aborted. It now demands that of a move that 0.4 planned.
 For the others, `prepared_moves_test.cc` gives the move up, loses that write, and demands that it never completes if it was shown as aborted. This has had no independent check yet.
+## The bound on later passes
+[The rule for a handover](when-to-hand-over.md) changed P186 and Q6 on purpose, and two unit tests with them.
+- `Passes.SendAtMostHalfOfTheDataAgain` keeps its steps and assertions, but its move is now in a hurry, where that bound still holds.
+- `Passes.OneThatWasHinderedIsMadeAgainButNotForEver` demanded the stop after exactly three hindered passes. It now demands at least three, and the stop within the new bound. `InAHurryOneThatWasHinderedIsNotMadeAgain` and `Rule.EveryMoveEndsWithinItsBound` are new.

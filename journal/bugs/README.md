@@ -50,6 +50,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (765)
+## Fixed (763)
+## Fixed (762)
+## Fixed (754)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -597,6 +600,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [unreadable-limits-admit-a-guest](memory-unreadable-limits-admit-a-guest.md) | an agent that could not read its free memory took any guest |
 | [zeros-touched-in-a-precopy-get-no-memory](memory-zeros-touched-in-a-precopy-get-no-memory.md) | a guest died on pages that had been reserved for it |
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
+| [passes-guest-is-split-on-a-poor-path](passes-guest-is-split-on-a-poor-path.md) | a busy guest was split in a brownout, or between the flaps of a switch |
 | [passes-hung-receiver](passes-hung-receiver.md) | a guest was stopped for 5 s, for a waiting process that had hung long before |
 | [plan-forecasts-a-mode-that-a-vm-cannot-get](plan-forecasts-a-mode-that-a-vm-cannot-get.md) | forecasts ignored what each VM could do |
 | [plan-says-that-it-fits](plan-says-that-it-fits.md) | `ferry plan` said "It fits" of rolls that could not be done |

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "core/migration/precopy.h"
+#include "core/migration/handover_rule.h"
 
 namespace ferry::forecast {
 namespace {
@@ -67,10 +67,14 @@ double Figures::stale_share(double bytes, Duration pass) const {
 Figures::LaterPasses Figures::later_passes(double bytes, Duration pass) const {
   const double writes_a_page = rewritten_mib_per_s * kMiB * to_seconds(pass) / bytes;
   LaterPasses passes{.left = stale_share(bytes, pass)};
-  for (double before = 1; passes.left * bytes > migration::kFewDirtyPages * kPageBytes &&
-                          migration::another_pass_pays(passes.left, before, passes.recopied, 1);) {
+  using Rule = migration::HandoverRule;
+  for (double before = Rule::kLevelOfFirstPass;
+       passes.left * bytes > migration::kFewDirtyPages * kPageBytes &&
+       passes.recopied + passes.left <= Rule::kMostRecopied &&
+       Rule::gains(passes.left / before, passes.left * pass <= Rule::kBriefRest);) {
     before = passes.left;
-    passes = {passes.recopied + before, -std::expm1(-writes_a_page * before)};
+    // A sweep copies what it finds at once, so it never leaves more than there was.
+    passes = {passes.recopied + before, std::min(-std::expm1(-writes_a_page * before), before)};
   }
   return passes;
 }

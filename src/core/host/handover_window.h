@@ -24,6 +24,7 @@ class HandoverWindow {
     leaders_date_ = leaders_date;
   }
 
+  Time end() const { return end_; }
   bool has_closed(Time now) const { return now >= end_; }
 
   // As SourceRecord::handover_allowed holds it for the next agent of this boot: the second of the

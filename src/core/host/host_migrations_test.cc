@@ -61,6 +61,21 @@ TEST_F(HostMigrations, ASourceWaitsOnceItsWindowHasClosedThoughNoLeaderSaysSo) {
   EXPECT_FALSE(source.is_held);
 }
 
+TEST_F(HostMigrations, ASourceIsToldHowLongItMayWaitForItsGuestsSake) {
+  const auto guest = create("vm");
+  wire::Orders orders = move("m", wire::SOURCE);
+  host->obey(orders);
+  const auto& source = static_cast<const FakeMigration&>(*guest->outbound());
+  EXPECT_EQ(source.deadline, Time::max());
+  orders.set_leaders_date(1000);
+  orders.mutable_migrate(0)->set_not_after(1060);
+  host->obey(orders);
+  const Time window_end = source.deadline;
+  orders.mutable_migrate(0)->set_urgent(true);
+  host->obey(orders);
+  EXPECT_EQ(window_end - source.deadline, 60s);
+}
+
 TEST_F(HostMigrations, ARestartedSourceKeepsItsWindowWithNoLeader) {
   const auto left = create("vm");
   wire::Orders orders = move("m", wire::SOURCE);

@@ -38,6 +38,8 @@ class Migration {
   virtual void allow_handover() {}
   // Makes a source wait again, though it was allowed to hand over.
   virtual void hold_handover(bool /*held*/) {}
+  // See HandoverRule::hand_over_by().
+  virtual void hand_over_by(Time /*deadline*/) {}
   // See Source::on_process_ended().
   virtual void on_process_ended() {}
 

@@ -39,7 +39,8 @@ TEST_F(Passes, GoOnWhileTheyShrinkWhatIsLeft) {
   EXPECT_THAT(rest(), HasSubstr("destination: completed"));
 }
 
-TEST_F(Passes, SendAtMostHalfOfTheDataAgain) {
+TEST_F(Passes, InAHurrySendAtMostHalfOfTheDataAgain) {
+  pair.source->hand_over_by(pair.now);
   end_pass_with(110);
   EXPECT_FALSE(has_stopped());
   end_pass_with(60);
@@ -48,12 +49,22 @@ TEST_F(Passes, SendAtMostHalfOfTheDataAgain) {
 }
 
 TEST_F(Passes, OneThatWasHinderedIsMadeAgainButNotForEver) {
-  for (int pass = 0; pass < 3; ++pass) {
-    EXPECT_FALSE(has_stopped());
+  uint64_t passes = 0;
+  for (; passes < 100 && !has_stopped(); ++passes) {
     ASSERT_TRUE(pair.run_until(is(Message::kFetch)));
     lose_the_channel();
     end_pass_with(200);
   }
+  EXPECT_GE(passes, 3);
+  EXPECT_LE((passes - 1) * 200, 8 * kPages);
+  EXPECT_THAT(rest(), HasSubstr("destination: completed"));
+}
+
+TEST_F(Passes, InAHurryOneThatWasHinderedIsNotMadeAgain) {
+  pair.source->hand_over_by(pair.now);
+  ASSERT_TRUE(pair.run_until(is(Message::kFetch)));
+  lose_the_channel();
+  end_pass_with(200);
   EXPECT_TRUE(has_stopped());
   EXPECT_THAT(rest(), HasSubstr("destination: completed"));
 }

@@ -26,9 +26,12 @@ bool Source::precopy_is_over(Agreed& agreed, Time now) {
     pass = Pass::kUnderWay;
   }
   if (agreed.waits_until || is_congested(now)) precopy_.on_hindered();
-  if (agreed.ready) {
-    precopy_.set_pages_that_fit(may_send_residue(agreed) ? bytes_that_fit(now) / kPageBytes : 0);
-  }
+  precopy_.rule().observe(
+      {.now = now,
+       .pages_per_s = bytes_per_s(now) / kPageBytes,
+       .round_trip = patience().round_trip(),
+       .pages_that_fit = may_send_residue(agreed) ? bytes_that_fit(now) / kPageBytes : 0,
+       .is_idle = agreed.ready});
   using Step = Precopy::Step;
   const Step step = precopy_.next(pass, told_to_wait_);
   if (step == Step::kHandOver || step == Step::kWait) return step == Step::kHandOver;
@@ -42,7 +45,9 @@ bool Source::precopy_is_over(Agreed& agreed, Time now) {
   if (step == Step::kAnotherPass) {
     meter_.on_another_pass();
     passed_at_ = now;
-    note("another_pass", {{"passes", precopy_.passes()}, {"dirty_pages", precopy_.dirty_pages()}});
+    note("another_pass", {{"passes", precopy_.passes()},
+                          {"dirty_pages", precopy_.dirty_pages()},
+                          {"awaits_path", precopy_.rule().pass_awaits_path()}});
   }
   return precopy_is_over(agreed, now);  // a sweep's next step need not wait for an answer
 }

@@ -18,13 +18,17 @@ bool Source::may_send_residue(const Agreed& agreed) const {
          agreed.ready;
 }
 
+double Source::bytes_per_s(Time now) {
+  const double rate = send_rate_.bytes_per_s();
+  const uint64_t rationed = ration(now);
+  return rationed != 0 ? std::min(rate, static_cast<double>(rationed)) : rate;
+}
+
 // The list, the fetches and the Ready take two round trips beside the sending.
 uint64_t Source::bytes_that_fit(Time now) {
   const Duration to_send = spec().whole_handover_ms() * 1ms - 2 * patience().round_trip();
   if (to_send <= 0ns) return 0;
-  double rate = send_rate_.bytes_per_s();
-  if (const uint64_t rationed = ration(now)) rate = std::min(rate, static_cast<double>(rationed));
-  return static_cast<uint64_t>(std::max(rate * to_seconds(to_send), kLeastBytes));
+  return static_cast<uint64_t>(std::max(bytes_per_s(now) * to_seconds(to_send), kLeastBytes));
 }
 
 std::optional<PageRanges> Source::residue_if_it_fits(Time now) {

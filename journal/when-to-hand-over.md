@@ -1,0 +1,61 @@
+# When to hand a guest over
+*2027-01-10*
+
+**The problem.** A guest that goes whole loses milliseconds, and one that is split loses seconds. Often it was Ferry's own thresholds that split it: half of the data for all later passes, two excused passes, two untracked sweeps, and three bad samples.
+None of them knew the link's usual rate, or that the path had just been cut. Here *k* is a guest's rate of writing over its link's rate.
+
+## The rule
+Waiting has one price: a second of it must save the guest 50 ms, or 200 ms where the passes cost the guest faults. [protocol.md](../docs/internals/protocol.md#when-the-passes-end) has what follows from that.
+
+| design | verdict |
+| --- | --- |
+| the old thresholds, loosened to 97%, four times the data and 40 excuses | one run each: it reached 0.10 s at k = 0.75, but took 56 s at k = 2, since a sweep that had levelled off still seemed to gain |
+| a fixed time for which a path is remembered as bad | argued: no one time suits both a rest of 0.1 s and one of a minute |
+| the host's `link-mbit` as the usual rate | argued: a move behind a shared uplink or a cap never reaches it, and would always wait |
+| one price, and trouble that is expected to last as long again as it has | chosen |
+
+The bound of eight times the data was judged: a minute of flaps uses about six and a half at k = 1.
+
+## What it gains, and what the job pays
+The cases are in [scenarios/writers](../scenarios/writers), and `./dev bench writer-flap` runs one. "Now" is seeds 7701 to 7703, **on a machine with five times more work than cores.**
+"Before" is from earlier runs of 3ba5b251 on a busy machine, and was not run in turn with these. No case has been run on quiet cores.
+
+| case | lost before, s | lost now, s | goal | job before, s | job now, s |
+| --- | --- | --- | --- | --- | --- |
+| brownout | 12 to 15 | 0.062, 0.046, 0.052 | 0.1, met | 29 | 37 |
+| shared-uplink | 5 to 5.7 | 0.030, 0.077, 0.046 | 0.1, met; one guest of twelve was split | 27 | 46 |
+| flap | 9 to 11 | 1.17, 0.83, 0.80 | 2, met | 62 | 82 |
+| hung-receiver | 5 | 0.003, 0.004, 0.012 | 0.1, met | 24 | 27 |
+| three-quarters | 0.5 to 0.7 | 0.18, 0.16, 0.16, all whole | 0.1, **missed** | 15 | 24 |
+| twice | 4.2 | 4.1, 3.8, 4.0 | 3.4, **missed** | 12 | 34 to 43 |
+| rtt10 | 0.2 | 0.13, 0.09, 0.21, all whole | 0.06, **missed** | 14 | 14 to 22 |
+| rtt50 | 1.3 | 0.54, 0.38, 0.66 | 0.3, **missed** | 26 | 20 |
+
+Other sizes and rates, on seed 8811, with the old and the new agent side by side, one run each:
+
+| case | lost, s | job, s |
+| --- | --- | --- |
+| 384 MiB, k = 0.6, a third of the rate for 35 s | 12.2 → 0.03 | 29 → 46 |
+| 192 MiB, k = 1.3, down for 6 s in every 9 | 7.8 → 0.81 | 37 → 56 |
+| 300 MiB, k = 0.85 | 0.65 → 0.17, and 0.26 later; still split | 10 → 15 |
+| 640 MiB, k = 0.7 on a hot set | 0.21 → 0.10, split; 0.085 and whole later | 15 → 16 |
+| 256 MiB, k = 1.4 | 1.36 → 0.95 | 13 → 20 |
+| 384 MiB, k = 0.55, a round trip of 20 ms | 0.49 → 0.23; still split | 14 → 14 |
+
+**The main job** was run only at an eighth of its sizes and rates. Side by side on four seeds, it took 77.9, 79.8, 79.1 and 77.4 s before, and 74.2, 78.0, 77.9 and 76.6 s now. A guest lost 0.008 to 0.009 s either way.
+Three more runs of the new agent, with no partner and at the machine's busiest, took 77, 88 and 102 s. Their later passes took no longer than the old agent's, and none waited for its path.
+The large guests were not run. The outrunner will probably send more than its target of twice its data.
+
+## What stands in the way
+- **Short passes are slow.** At k = 0.85, a pass of 3,100 pages took 0.27 s on a link that needs 0.21, so the passes level off before the rest fits. The same sets the blackout at 10 ms, where 900 pages took 89 ms.
+- **At 50 ms** two round trips use up the whole handover's 100 ms, so the guest is always split.
+- **At k = 2** the rest is now within a fifth of the least possible, 5.2 s against 4.5. What is left of the loss is the time of each fault. The job pays three times its length for a tenth of the loss, which is near the price.
+- **The simulator allows a slow source about 2.5 copies' time.** Passes that truly gain can now take longer. The suite's 200 seeds with a grey host pass, but of seeds 1 to 400 with `--grey`, 143 fails for that.
+- **A link that was slow before the move began** passes for usual. The shared uplink gains only because its passes meet congestion.
+
+## Wrong guesses
+- **That congestion is always worth waiting out.** The simulator's source that is slow for good (seed 1600) made 14 passes on a link that never changed. A hindrance that slows no pass is now awaited only for as long as the split would last. The tables above predate that. Afterwards one run of the brownout lost 0.023 s, and one of the shared uplink 0.027 s.
+- **That a sweep can be judged by what it leaves over what it copied.** At k = 2 that stays at 0.63 for ever. Sweeps are now compared with each other.
+- **That every first pass that leaves under 95% has gained.** One that leaves over 65% is already at the level where sweeps would stay.
+- **That a rest which fits in 100 ms is brief.** The rate errs high, so a guest with k = 0.7 was split with 150 ms left. The rest must now fit twice.
+- **That sweeps which have levelled off show an outrunner.** At 50 ms they level off at 9,000 pages for their round trips alone, and that run lost 0.71 s. A rest of under 16 round trips now goes by protected passes.

@@ -1,0 +1,109 @@
+#include "core/migration/handover_rule.h"
+
+#include <algorithm>
+
+namespace ferry::migration {
+namespace {
+
+// The seconds that a second of waiting must save the guest.
+constexpr double kPrice = 0.05;
+constexpr double kPriceWithFaults = 0.2;
+
+constexpr Duration kWindow = 500ms;  // a shorter time shows a burst or a hiccup, and not a rate
+constexpr uint64_t kLeastWindowPages = 1024;  // and so do fewer pages
+constexpr double kLeastShareOfUsualRate = 0.6;
+constexpr int kRoundTripsBetweenPasses = 3;
+constexpr Duration kTimeToHandOver = 5s;
+
+double price(bool costs_faults) { return costs_faults ? kPriceWithFaults : kPrice; }
+
+}  // namespace
+
+bool HandoverRule::gains(double share_left, bool costs_faults) {
+  return share_left <= 1 - price(costs_faults);
+}
+
+void HandoverRule::observe(const Link& link) {
+  if (link_.is_idle) {
+    pass_.idle += link.now - link_.now;
+    if (!link.is_idle) pass_.idle += kRoundTripsBetweenPasses * link.round_trip;
+  }
+  link_ = link;
+}
+
+void HandoverRule::on_sent(uint64_t pages, Time now) {
+  if (!pass_.began_at) pass_.began_at = now;
+  pass_.pages += pages;
+  if (window_pages_ >= kLeastWindowPages && now - window_began_at_ >= kWindow) {
+    const double rate = static_cast<double>(window_pages_) / to_seconds(now - window_began_at_);
+    usual_pages_per_s_ = std::max(usual_pages_per_s_, rate);
+    window_pages_ = 0;
+  }
+  if (window_pages_ == 0) window_began_at_ = now;
+  window_pages_ += pages;
+}
+
+// A short break does not make a long one forgotten, unless that is long ago.
+void HandoverRule::on_outage(Time since, Time now) {
+  Duration length = now - since;
+  if (outage_) length = std::max(length, outage_->length - (since - outage_->ended_at));
+  outage_ = {length, now};
+}
+
+void HandoverRule::begin_pass(Verdict why) {
+  if (pass_.awaits_path) awaited_ += pass_time();
+  pass_ = {.began_at = link_.now, .awaits_path = why == Verdict::kAwaitsPath};
+}
+
+bool HandoverRule::pass_was_slow() const {
+  const Duration busy = pass_time() - pass_.idle;
+  return busy >= kWindow && static_cast<double>(pass_.pages) <
+                                kLeastShareOfUsualRate * usual_pages_per_s_ * to_seconds(busy);
+}
+
+// The next pass may take longer than the last.
+bool HandoverRule::is_in_a_hurry() const {
+  return link_.now + 2 * pass_time() + kTimeToHandOver >= deadline_;
+}
+
+bool HandoverRule::is_within_bound(const Outcome& outcome) const {
+  const double most = is_in_a_hurry() ? kMostRecopiedInAHurry : kMostRecopied;
+  return static_cast<double>(outcome.recopied + outcome.rest) <=
+         most * static_cast<double>(outcome.data);
+}
+
+// The rate errs on the high side, and a rest may grow before the stop, so it must fit twice.
+bool HandoverRule::is_brief(uint64_t rest) const {
+  return 2 * rest <= link_.pages_that_fit ||
+         static_cast<double>(2 * rest) <= link_.pages_per_s * to_seconds(kBriefRest);
+}
+
+bool HandoverRule::awaits_path(const Outcome& outcome) const {
+  if (is_in_a_hurry() || !is_within_bound(outcome)) return false;
+  const bool is_brief = this->is_brief(outcome.rest);
+  const double least_saved = price(is_brief || outcome.costs_faults);
+  const double rest_s =
+      link_.pages_per_s > 0 ? static_cast<double>(outcome.rest) / link_.pages_per_s : 0;
+  double risk_s = 0;
+  bool is_unsettled = false;
+  if (outage_ && !is_brief) {
+    const double calm_s = to_seconds(std::max<Duration>(link_.now - outage_->ended_at, 1ms));
+    risk_s = std::min(rest_s / calm_s, 1.0) * to_seconds(outage_->length);
+    is_unsettled = risk_s / calm_s > least_saved;
+  }
+  const Duration awaited = awaited_ + (pass_.awaits_path ? pass_time() : 0ns);
+  if (is_unsettled || pass_was_slow()) return rest_s + risk_s >= least_saved * to_seconds(awaited);
+  // A hindrance that slows no pass below the usual rate may be the path's usual state. So it is
+  // awaited for no longer than the split would last.
+  return pass_.was_hindered && rest_s >= to_seconds(awaited);
+}
+
+HandoverRule::Verdict HandoverRule::judge(const Outcome& outcome) const {
+  if (outcome.rest <= kFewDirtyPages || !is_within_bound(outcome)) return Verdict::kHandOver;
+  if (gains(outcome.share_left, outcome.costs_faults || is_brief(outcome.rest))) {
+    return Verdict::kGains;
+  }
+  return awaits_path(outcome) ? Verdict::kAwaitsPath : Verdict::kHandOver;
+}
+
+}  // namespace ferry::migration

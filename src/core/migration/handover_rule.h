@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/units.h"
+
+namespace ferry::migration {
+
+constexpr uint64_t kFewDirtyPages = 8;  // post-copy brings these in one round trip
+
+// When a pre-copy ends: once waiting can no longer lower the guest's expected loss by enough to be
+// worth the time. The loss is the time that the guest's rest, its pages with no good copy, takes to
+// send, and the outage that may catch it split meanwhile. A second of waiting is worth it if it
+// saves the guest 50 ms.
+//
+// Waiting can help in two ways. The passes may be gaining on the guest. Or the path may be worse
+// than usual, so that a pass says little of the guest, and a split would be dear. Trouble that has
+// lasted for t seconds is taken to end, and calm that has lasted so long to break, at a rate of
+// 1/t.
+//
+// For example, a rest of 2 s is worth 40 s of waiting for a slow link to recover. After an outage
+// of 4 s, it risks 2 * 4 / t. That falls by less than 50 ms a second once t is 12.6 s.
+//
+// Safety doesn't depend on any of this, so a new agent starts afresh.
+class HandoverRule {
+ public:
+  // P186: no pass is begun that would take the later passes beyond so many times the guest's data.
+  static constexpr double kMostRecopied = 8;
+  static constexpr double kMostRecopiedInAHurry = 0.5;
+  // A first pass that leaves this share of the data has levelled off, as a later one has that
+  // leaves all it copied. The guest writes 2.7 times as fast as its link, and no pass would leave
+  // under 63%.
+  static constexpr double kLevelOfFirstPass = 0.65;
+  // To shorten such a rest takes passes that cost the guest faults, so they must gain more.
+  static constexpr Duration kBriefRest = 100ms;
+
+  // The source's view, before each decision.
+  struct Link {
+    Time now;
+    double pages_per_s = 0;  // at which a rest would go now; 0 if that is not known yet
+    Duration round_trip{};
+    uint64_t pages_that_fit = 0;  // in the stop of a whole handover
+    bool is_idle = false;         // the destination has all that it was told to fetch
+  };
+  // The end of a pass. Sizes are in pages.
+  struct Outcome {
+    uint64_t rest;
+    double share_left;  // how long the next pass would be, over the last
+    uint64_t data;
+    uint64_t recopied;
+    bool costs_faults = false;  // however long the rest is
+  };
+  enum class Verdict { kHandOver, kGains, kAwaitsPath };
+
+  static bool gains(double share_left, bool costs_faults);
+
+  void observe(const Link& link);
+  void on_sent(uint64_t pages, Time now);
+  // The move lacks a path that works well, or waits for its turn.
+  void on_hindered() { pass_.was_hindered = true; }
+  // The destination is back, after it was last heard at `since`.
+  void on_outage(Time since, Time now);
+  // The guest is of no use to its job unless it is handed over by then. If that is near or past,
+  // the move is in a hurry: it never waits for its path, and it has the lower bound.
+  void hand_over_by(Time deadline) { deadline_ = deadline; }
+
+  Verdict judge(const Outcome& outcome) const;
+  // Whether the path alone is a reason not to split this guest now.
+  bool awaits_path(const Outcome& outcome) const;
+  void begin_pass(Verdict why);
+
+  const Link& link() const { return link_; }
+  bool pass_was_hindered() const { return pass_.was_hindered; }
+  bool pass_awaits_path() const { return pass_.awaits_path; }
+
+ private:
+  struct Pass {
+    std::optional<Time> began_at;
+    uint64_t pages = 0;
+    Duration idle{};
+    bool was_hindered = false;
+    bool awaits_path = false;  // it is made for that reason
+  };
+  struct Outage {
+    Duration length;
+    Time ended_at;
+  };
+
+  Duration pass_time() const { return link_.now - pass_.began_at.value_or(link_.now); }
+  bool pass_was_slow() const;
+  bool is_in_a_hurry() const;
+  bool is_within_bound(const Outcome& outcome) const;
+  bool is_brief(uint64_t rest) const;
+
+  Link link_;
+  Pass pass_;
+  Time deadline_ = Time::max();
+  Duration awaited_{};  // the path, in earlier passes
+  std::optional<Outage> outage_;
+  // The usual rate is the best that the move has kept up for a whole window.
+  double usual_pages_per_s_ = 0;
+  Time window_began_at_;
+  uint64_t window_pages_ = 0;
+};
+
+}  // namespace ferry::migration

@@ -1,0 +1,138 @@
+#include "core/migration/handover_rule.h"
+
+#include <gtest/gtest.h>
+
+namespace ferry::migration {
+namespace {
+
+using Verdict = HandoverRule::Verdict;
+
+constexpr uint64_t kData = 100'000;
+constexpr double kUsual = 10'000;  // pages a second
+
+class Rule : public ::testing::Test {
+ protected:
+  // Sends a pass at this rate, and judges it by the rest that it leaves.
+  Verdict pass(uint64_t pages, uint64_t rest, double pages_per_s = kUsual) {
+    for (uint64_t sent = 0; sent < pages; sent += 100) {
+      rule.on_sent(100, now);
+      now += from_seconds(100 / pages_per_s);
+    }
+    rule.observe({.now = now, .pages_per_s = pages_per_s});
+    const double share_left = static_cast<double>(rest) / static_cast<double>(pages);
+    const Verdict verdict = rule.judge({rest, share_left, kData, recopied});
+    rule.begin_pass(verdict);
+    recopied += rest;
+    return verdict;
+  }
+  void outage(Duration length) {
+    rule.on_hindered();
+    rule.on_outage(now, now + length);
+    now += length;
+  }
+  // Makes passes that gain nothing, and gives the time until the handover.
+  Duration wait_with(uint64_t rest, double pages_per_s = kUsual) {
+    const Time began = now;
+    while (pass(rest, rest, pages_per_s) != Verdict::kHandOver) {
+    }
+    return now - began;
+  }
+
+  Time now{1000s};
+  uint64_t recopied = 0;
+  HandoverRule rule;
+};
+
+TEST_F(Rule, AGuestThatItsLinkOutrunsIsFollowedUntilItsRestIsBrief) {
+  uint64_t pages = kData;
+  for (uint64_t rest = 40'000; pass(pages, rest) == Verdict::kGains; rest = rest * 9 / 10) {
+    pages = rest;
+  }
+  EXPECT_LE(pages * 9 / 10, kUsual * to_seconds(HandoverRule::kBriefRest));
+}
+
+TEST_F(Rule, AGuestThatOutrunsASoundLinkGoesAtOnce) {
+  EXPECT_EQ(pass(kData, 60'000), Verdict::kGains);
+  EXPECT_EQ(pass(60'000, 59'000), Verdict::kHandOver);
+}
+
+TEST_F(Rule, ABrownoutIsWaitedOut) {
+  EXPECT_EQ(pass(kData, 50'000), Verdict::kGains);
+  EXPECT_EQ(pass(50'000, 50'000, kUsual / 4), Verdict::kAwaitsPath);
+  EXPECT_EQ(pass(50'000, 50'000, kUsual / 4), Verdict::kAwaitsPath);
+  EXPECT_EQ(pass(50'000, 20'000), Verdict::kGains);
+}
+
+TEST_F(Rule, ALinkThatStaysSlowIsAwaitedForTwentyTimesWhatTheRestTakes) {
+  pass(kData, 5'000);
+  const Duration waited = wait_with(5'000, kUsual / 4);
+  EXPECT_GE(waited, 40s);
+  EXPECT_LE(waited, 46s);
+}
+
+TEST_F(Rule, CongestionThatSlowsNothingIsAwaitedNoLongerThanTheSplitWouldLast) {
+  pass(kData, 20'000);
+  rule.on_hindered();
+  EXPECT_EQ(pass(20'000, 20'000), Verdict::kAwaitsPath);
+  rule.on_hindered();
+  EXPECT_EQ(pass(21'000, 20'500), Verdict::kHandOver);
+}
+
+TEST_F(Rule, TimeInWhichTheLinkHadNothingToSendDoesNotMakeItSlow) {
+  pass(kData, 10'000);
+  rule.observe({.now = now, .is_idle = true});
+  rule.observe({.now = now += 3s});
+  EXPECT_EQ(pass(10'000, 10'000), Verdict::kHandOver);
+}
+
+TEST_F(Rule, NoGuestIsSplitBetweenFlaps) {
+  pass(kData, 8'000);
+  for (int flap = 0; flap < 10; ++flap) {
+    outage(4s);
+    EXPECT_EQ(pass(8'000, 8'000), Verdict::kAwaitsPath);
+    EXPECT_EQ(pass(8'000, 8'000), Verdict::kAwaitsPath);
+  }
+}
+
+TEST_F(Rule, TheCalmThatASplitNeedsGrowsWithTheOutage) {
+  pass(kData, 5'000);
+  outage(100ms);
+  EXPECT_LE(wait_with(5'000), 1500ms);
+  outage(10s);
+  const Duration waited = wait_with(5'000);
+  EXPECT_GE(waited, 9s);
+  EXPECT_LE(waited, 11s);
+}
+
+TEST_F(Rule, ABriefRestNeedsNoCalm) {
+  pass(kData, 500);
+  outage(25s);
+  EXPECT_LE(wait_with(500), 100ms);
+}
+
+TEST_F(Rule, EveryMoveEndsWithinItsBound) {
+  pass(kData, 90'000);
+  do {
+    outage(60s);
+  } while (pass(90'000, 90'000) != Verdict::kHandOver);
+  EXPECT_GT(recopied, 8 * kData);
+  EXPECT_LE(recopied - 90'000, 8 * kData);  // the last rest goes by post-copy
+}
+
+TEST_F(Rule, AnUrgentMoveAwaitsNoPath) {
+  rule.hand_over_by(now);
+  EXPECT_EQ(pass(kData, 10'000), Verdict::kGains);
+  outage(4s);
+  EXPECT_EQ(pass(10'000, 10'000, kUsual / 4), Verdict::kHandOver);
+}
+
+TEST_F(Rule, TheWaitEndsBeforeTheWindowCloses) {
+  const Time closes_at = now + 60s;
+  rule.hand_over_by(closes_at);
+  pass(kData, 20'000);
+  EXPECT_GE(wait_with(20'000, kUsual / 4), 24s);
+  EXPECT_LE(now + 5s, closes_at);
+}
+
+}  // namespace
+}  // namespace ferry::migration
