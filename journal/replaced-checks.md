@@ -633,3 +633,8 @@ For the others, `prepared_moves_test.cc` gives the move up, loses that write, an
 [The rule for a handover](when-to-hand-over.md) changed P186 and Q6 on purpose, and two unit tests with them.
 - `Passes.SendAtMostHalfOfTheDataAgain` keeps its steps and assertions, but its move is now in a hurry, where that bound still holds.
 - `Passes.OneThatWasHinderedIsMadeAgainButNotForEver` demanded the stop after exactly three hindered passes. It now demands at least three, and the stop within the new bound. `InAHurryOneThatWasHinderedIsNotMadeAgain` and `Rule.EveryMoveEndsWithinItsBound` are new.
+
+**The independent check** read both, and did not run them.
+- The first is as strict for a move in a hurry. But no test now holds a real `Source` to the new bound while its passes gain: `Rule.EveryMoveEndsWithinItsBound` keeps its own count, and so misses a fault in `Precopy`'s.
+- The second is **not as strict, and is not accepted.** The old check fixed the number of passes. The new one allows 3 to 14, so the old code passes it too. Time is fake there, so it should demand the exact number.
+- The simulator's check of a slow source stays as it is. Seed 143 shows passes that gain nothing, so the rule must change.

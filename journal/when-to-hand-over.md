@@ -53,6 +53,20 @@ The large guests were not run. The outrunner will probably send more than its ta
 - **The simulator allows a slow source about 2.5 copies' time.** Passes that truly gain can now take longer. The suite's 200 seeds with a grey host pass, but of seeds 1 to 400 with `--grey`, 143 fails for that.
 - **A link that was slow before the move began** passes for usual. The shared uplink gains only because its passes meet congestion.
 
+## What a review found
+None of this is fixed yet.
+
+- **The leader takes a patient move for a stuck one.** No report counts pages that are sent again, so a job shows no progress after its move's first pass.
+  With `--stuck-after-s 6`, 96 MiB and k = 0.9, the job was called stuck after four passes, and with 3ba5b251's agent it was not (`tests/bugs/patient_move_makes_its_job_stuck.py`, one run each).
+  At the default of 300 s, that needs a guest whose one copy takes some minutes. By `patience.cc`, a roll also stops waiting for room after 60 s of such passes.
+  The report needs a count of all pages installed, and the leader a time of progress that is apart from its rates.
+- **Seed 143 is a needless delay.** One move's rests were 159, 120, 117, 90 and 108 pages. It made another pass after 117, for which 49 s had saved under 1 s, and another after its rest had grown.
+  It committed at 322 s, and was still split for 76 s. The first commit of 3ba5b251 comes at 73 s. Another move went on after 40 and 44. The likely cause is that a sweep is judged by other things than its rest, and a protecting one counts as a whole pass.
+  Two such moves also shared the link throughout, where one at a time would have gained.
+- **At k = 2 the rule does not keep its price.** The job pays 22 to 31 s for 0.1 to 0.4 s, where 50 ms a second asks for 1.1 to 1.6 s. For even writes, a first pass leaves 1 - (1 - e^-k) / k of the data, and no pass leaves under 1 - 1 / k.
+  At k = 2 those are 57% and 50%, yet a first pass "gains" up to 62%. And each sweep is judged by what the last one gained, so one too many is made. A `kLevelOfFirstPass` of 0.55 should end such a move after one pass; that is not tried.
+- **A hurry is judged only between passes.** A job that turns urgent, or a window that closes, waits for a whole slow pass.
+
 ## Wrong guesses
 - **That congestion is always worth waiting out.** The simulator's source that is slow for good (seed 1600) made 14 passes on a link that never changed. A hindrance that slows no pass is now awaited only for as long as the split would last. The tables above predate that. Afterwards one run of the brownout lost 0.023 s, and one of the shared uplink 0.027 s.
 - **That a sweep can be judged by what it leaves over what it copied.** At k = 2 that stays at 0.63 for ever. Sweeps are now compared with each other.
