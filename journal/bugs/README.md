@@ -602,6 +602,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [passes-guest-is-split-on-a-poor-path](passes-guest-is-split-on-a-poor-path.md) | a busy guest was split in a brownout, or between the flaps of a switch |
 | [passes-hung-receiver](passes-hung-receiver.md) | a guest was stopped for 5 s, for a waiting process that had hung long before |
+| [passes-patient-move-is-called-stuck](passes-patient-move-is-called-stuck.md) | a job was called stuck while its move made later passes |
 | [plan-forecasts-a-mode-that-a-vm-cannot-get](plan-forecasts-a-mode-that-a-vm-cannot-get.md) | forecasts ignored what each VM could do |
 | [plan-says-that-it-fits](plan-says-that-it-fits.md) | `ferry plan` said "It fits" of rolls that could not be done |
 | [planner-kept-spread-narrows](planner-kept-spread-narrows.md) | a group gathered in one rack although its policy forbade that |

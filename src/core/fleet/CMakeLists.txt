@@ -50,6 +50,7 @@ ferry_test(fleet_test
   dispatch/pace_of_a_roll_test.cc dispatch/wide_roll_troubles_test.cc
   jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc jobs/unmovable_test.cc
   dispatch/readiness_test.cc
+  jobs/later_passes_test.cc
   observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
   planner/planner_test.cc planner/full_cells_test.cc

@@ -14,6 +14,7 @@
 #include "core/fleet/jobs/older_leaders.h"
 #include "core/fleet/jobs/patching.h"
 #include "core/fleet/jobs/places.h"
+#include "core/fleet/jobs/prospects.h"
 #include "core/fleet/jobs/put_off.h"
 #include "core/fleet/jobs/soak.h"
 #include "core/fleet/jobs/speed.h"
@@ -307,7 +308,7 @@ void note_progress(Model& model, const Job& job) {
             soak_left(model, job, *host) > 0s && !awaits_speed_test(job, *host));
   };
   const auto advances = [&](const Migration* migration) {
-    return model.job_of(*migration) == &job && model.now() - migration->progress->advanced_at < 2s;
+    return model.job_of(*migration) == &job && model.now() - last_progress(model, *migration) < 2s;
   };
   const api::Job& view = job.record->view();
   const auto done = saturated<uint64_t>(view.bytes_done()) + job.status->hosts_done;

@@ -1,6 +1,7 @@
 #include "core/fleet/jobs/patience.h"
 
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/prospects.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/views.h"
 
@@ -103,7 +104,7 @@ bool awaits_a_move(const Model& model, const Job::Stuck& stuck) {
   return std::ranges::any_of(stuck.moves, [&](const std::string& id) {
     const Migration* move = find(model.migrations(), id);
     return move && move->status->in_flight() &&
-           model.now() - std::max(stuck.since, move->progress->advanced_at) < kPatienceForHosts;
+           model.now() - std::max(stuck.since, last_progress(model, *move)) < kPatienceForHosts;
   });
 }
 

@@ -4,8 +4,10 @@
 
 #include <cmath>
 
+#include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/planner/pace.h"
+#include "core/fleet/status/job_views.h"
 #include "core/fleet/status/learner.h"
 #include "core/fleet/status/routes.h"
 
@@ -210,6 +212,18 @@ void add_experience(const Model& model, const Vm& vm, Layout::Guest& guest) {
     guest.tried.push_back(
         {host->index_in_plan, std::max(kRiskOfRetry, setbacks.risk(model.awake()))});
   }
+}
+
+bool is_handover_held(const Model& model, const Migration& migration) {
+  if (migration.status->committed) return false;
+  const Job* job = model.job_of(migration);
+  return !may_receive(model, *migration.destination, job) ||
+         (job && window_left_s(model, *job) <= 0);
+}
+
+Time last_progress(const Model& model, const Migration& migration) {
+  const Progress& progress = *migration.progress;
+  return is_handover_held(model, migration) ? progress.advanced_at : progress.progressed_at();
 }
 
 double seconds_left(const Model& model, const Layout& layout, const Migration& migration) {

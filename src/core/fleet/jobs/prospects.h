@@ -10,6 +10,11 @@ namespace ferry::fleet {
 void add_experience(const Model& model, Layout& layout);
 void add_experience(const Model& model, const Vm& vm, Layout::Guest& guest);
 
+// Whether its source must keep the guest for now, because of its destination or its job's window.
+bool is_handover_held(const Model& model, const Migration& migration);
+// When it last got nearer its end. Later passes count, but not those that only fill a hold.
+Time last_progress(const Model& model, const Migration& migration);
+
 // How long the move is expected to go on.
 double seconds_left(const Model& model, const Layout& layout, const Migration& migration);
 

@@ -57,6 +57,15 @@ void note_sources_counts(Progress& progress, const wire::MigrationReport& report
   }
 }
 
+// Only the source counts the pages of later passes. They may be going nowhere, as into a path that
+// connects but drops large packets, and then the destination says that it is stuck.
+void note_pages_sent(Progress& progress, const wire::MigrationReport& report, Time now) {
+  const uint64_t before = std::exchange(progress.pages_sent, report.pages_sent());
+  const bool do_arrive = progress.destination && progress.destination->stuck_for_ms() == 0;
+  // A new leader's first count says nothing of when those pages went.
+  if (before > 0 && before != progress.pages_sent && do_arrive) progress.resent_at = now;
+}
+
 // What is left of a lost guest goes on waiting and calling its source until it is deleted. That is
 // no part of its move.
 bool is_cleared_away(const Migration& migration, const MigrationObserved& seen,
@@ -348,7 +357,7 @@ void Observer::note_figures(const Migration& migration, const wire::MigrationRep
     figures.set_paused_for_s(static_cast<double>(report.paused_for_ms()) / 1e3);
   }
   if (report.data_pages() > 0) figures.set_bytes_total(to_bytes(report.data_pages()));
-  if (!from_destination) return;
+  if (!from_destination) return note_pages_sent(progress, report, model_.now());
 
   const double bytes = to_bytes(report.data_pages_arrived());
   // A new leader's first report of a move says nothing of when those pages came.
