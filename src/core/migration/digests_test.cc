@@ -51,7 +51,7 @@ class WithDigests : public ::testing::Test {
       std::erase_if(reading.zeros, [&](PageRange range) { return memory.pages[range.begin] != 0; });
       stale -= server.clear_unchanged(reading);
     }
-    return {comparison.pages * comparison.weight, stale * comparison.weight};
+    return {comparison.pages * comparison.weight, stale * comparison.weight, comparison.weight};
   }
   PageRanges stale_after_a_sweep() {
     memory.dirty.insert({0, 4});
@@ -258,6 +258,52 @@ TEST_F(Sweeps, AnOutrunnersLastSweepCopiesButDoesNotWaitForThat) {
   EXPECT_EQ(step, Precopy::Step::kHandOver);
   EXPECT_EQ(offers, 1);
   EXPECT_EQ(protected_pages, kImagePages);
+}
+
+// The guest writes the same pages again during each sweep, or a part of them.
+class LongSweeps : public Sweeps {
+ protected:
+  LongSweeps() { first_pass(kImagePages); }
+
+  // Makes the sweep that is due, if there is one, and says whether another pass follows.
+  bool goes_on_after(uint64_t rest) {
+    Precopy::Step step = precopy.next(Precopy::Pass::kDone);
+    for (; step != Precopy::Step::kSync || precopy.sync().kind != Kind::kSample;
+         step = precopy.next(Precopy::Pass::kDone)) {
+      if (step == Precopy::Step::kSync) {
+        answer_sync();
+      } else if (step == Precopy::Step::kMoreOfThePass) {
+        copy_stale();
+      } else {
+        ADD_FAILURE() << "the pass has ended with no sample";
+        return false;
+      }
+    }
+    write({0, rest});
+    answer_sync();
+    step = precopy.next(Precopy::Pass::kDone);
+    return step == Precopy::Step::kAnotherPass;
+  }
+};
+
+TEST_F(LongSweeps, GoOnWhileTheyShrinkTheRest) {
+  for (const uint64_t rest : {1600, 800, 400, 200}) EXPECT_TRUE(goes_on_after(rest)) << rest;
+}
+
+// The sweep has sent far less than the first pass did, but that is no gain of its own.
+TEST_F(LongSweeps, EndWithOneThatHasNotShrunkIt) {
+  EXPECT_TRUE(goes_on_after(1600));
+  EXPECT_FALSE(goes_on_after(1680));
+}
+
+TEST_F(LongSweeps, DoNotBeginForAGuestThatWritesTwiceAsFastAsItsLink) {
+  EXPECT_FALSE(goes_on_after(kImagePages * 57 / 100));
+}
+
+TEST_F(Sweeps, AProtectingOneThatLeavesMuchMoreThanItFoundIsTheLast) {
+  protect_all();
+  write({0, 400});
+  EXPECT_EQ(run(), Precopy::Step::kHandOver);
 }
 
 // An outage has left every copy stale.

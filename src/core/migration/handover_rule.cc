@@ -55,6 +55,10 @@ void HandoverRule::begin_pass(Verdict why) {
   pass_ = {.began_at = link_.now, .awaits_path = why == Verdict::kAwaitsPath};
 }
 
+uint64_t HandoverRule::idle_pages() const {
+  return saturated<uint64_t>(link_.pages_per_s * to_seconds(pass_.idle));
+}
+
 bool HandoverRule::pass_was_slow() const {
   const Duration busy = pass_time() - pass_.idle;
   return busy >= kWindow && static_cast<double>(pass_.pages) <

@@ -29,9 +29,9 @@ class HandoverRule {
   static constexpr double kMostRecopied = 8;
   static constexpr double kMostRecopiedInAHurry = 0.5;
   // A first pass that leaves this share of the data has levelled off, as a later one has that
-  // leaves all it copied. The guest writes 2.7 times as fast as its link, and no pass would leave
-  // under 63%.
-  static constexpr double kLevelOfFirstPass = 0.65;
+  // leaves all it copied. A guest that writes evenly is then 1.9 times as fast as its link. A
+  // second pass would save about its price, and no number of them would leave under 47%.
+  static constexpr double kLevelOfFirstPass = 0.55;
   // To shorten such a rest takes passes that cost the guest faults, so they must gain more.
   static constexpr Duration kBriefRest = 100ms;
 
@@ -46,7 +46,7 @@ class HandoverRule {
   // The end of a pass. Sizes are in pages.
   struct Outcome {
     uint64_t rest;
-    double share_left;  // how long the next pass would be, over the last
+    double share_left;  // one less the pages that the next pass should save, for each that it sends
     uint64_t data;
     uint64_t recopied;
     bool costs_faults = false;  // however long the rest is
@@ -71,6 +71,8 @@ class HandoverRule {
   void begin_pass(Verdict why);
 
   const Link& link() const { return link_; }
+  // What the link could have sent in this pass, while it waited for the source or for a round trip.
+  uint64_t idle_pages() const;
   bool pass_was_hindered() const { return pass_.was_hindered; }
   bool pass_awaits_path() const { return pass_.awaits_path; }
 

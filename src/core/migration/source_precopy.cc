@@ -88,7 +88,8 @@ void Source::on_read(const Reading& reading) {
 void Source::end_comparison() {
   const Comparing done = *std::exchange(comparing_, std::nullopt);
   if (!precopy_.is_syncing()) return;
-  precopy_.on_synced({done.pages * done.weight, (done.pages - done.unchanged) * done.weight});
+  precopy_.on_synced(
+      {done.pages * done.weight, (done.pages - done.unchanged) * done.weight, done.weight});
 }
 
 }  // namespace ferry::migration
