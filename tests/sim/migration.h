@@ -62,7 +62,7 @@ class Outbound final : public Migration {
   void allow_handover() override;
   void on_process_ended() override;
   void hold_handover(bool held) override;
-  void hand_over_by(Time deadline) override;
+  void hand_over_by(Time deadline, bool is_urgent) override;
   void greet(Socket& socket, const wire::Frame& hello);
 
  private:

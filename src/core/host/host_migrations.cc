@@ -38,7 +38,7 @@ void Host::migrate(const wire::Orders::Migrate& order, double leaders_date) {
   window.set(order.not_after(), leaders_date, machine_.now());
   const bool waits = order.wait() || window.has_closed(machine_.now());
   guest->outbound_record().handover_allowed = waits ? 0 : window.to_record();
-  guest->outbound()->hand_over_by(order.urgent() ? machine_.now() : window.end());
+  guest->outbound()->hand_over_by(window.end(), order.urgent());
   guest->outbound()->hold_handover(waits);
   if (!waits) guest->outbound()->allow_handover();
 }
@@ -97,7 +97,7 @@ void Host::begin_outbound(Guest& guest) {
   if (record.phase == migration::SourcePhase::kOffered && record.data_pages > 0) {
     HandoverWindow& window = outbound->handover_window();
     window.from_record(record.handover_allowed);
-    outbound->hand_over_by(window.end());
+    outbound->hand_over_by(window.end(), /*is_urgent=*/false);
     outbound->hold_handover(!record.handover_allowed || window.has_closed(machine_.now()));
     outbound->allow_handover();
   }

@@ -71,7 +71,11 @@ TEST_F(HostMigrations, ASourceIsToldHowLongItMayWaitForItsGuestsSake) {
   orders.mutable_migrate(0)->set_not_after(1060);
   host->obey(orders);
   const Time window_end = source.deadline;
+  EXPECT_FALSE(source.is_urgent);
   orders.mutable_migrate(0)->set_urgent(true);
+  host->obey(orders);
+  EXPECT_TRUE(source.is_urgent);
+  orders.set_leaders_date(1060);
   host->obey(orders);
   EXPECT_EQ(window_end - source.deadline, 60s);
 }

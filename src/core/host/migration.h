@@ -39,7 +39,7 @@ class Migration {
   // Makes a source wait again, though it was allowed to hand over.
   virtual void hold_handover(bool /*held*/) {}
   // See HandoverRule::hand_over_by().
-  virtual void hand_over_by(Time /*deadline*/) {}
+  virtual void hand_over_by(Time /*deadline*/, bool /*is_urgent*/) {}
   // See Source::on_process_ended().
   virtual void on_process_ended() {}
 

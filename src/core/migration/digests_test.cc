@@ -335,6 +335,18 @@ TEST_F(ExcusedPass, ProtectsNothing) {
   EXPECT_EQ(protected_pages, 0);
 }
 
+TEST_F(ExcusedPass, EndsAtOnceIfItsJobTurnsUrgent) {
+  first_pass(8);
+  precopy.on_hindered();
+  write({0, kImagePages});
+  EXPECT_EQ(run(), Precopy::Step::kAnotherPass);
+  EXPECT_EQ(run(Precopy::Pass::kMayEndEarly), Precopy::Step::kWait);
+  precopy.rule().hand_over_by(Time::max(), /*is_urgent=*/true);
+  EXPECT_EQ(run(Precopy::Pass::kMayEndEarly), Precopy::Step::kHandOver);
+  EXPECT_EQ(recopied_pages, 0);
+  EXPECT_EQ(protected_pages, kImagePages);
+}
+
 TEST_F(ExcusedPass, EndsEarlyIfTheGuestOutwritesTheMendedLink) {
   EXPECT_LE(copy_while(/*guest_undoes_them=*/true), kImagePages / 4);
   EXPECT_EQ(protected_pages, kImagePages);

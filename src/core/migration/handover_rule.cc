@@ -17,6 +17,11 @@ constexpr Duration kTimeToHandOver = 5s;
 
 double price(bool costs_faults) { return costs_faults ? kPriceWithFaults : kPrice; }
 
+bool recopies_at_most(double times_data, const HandoverRule::Outcome& outcome) {
+  return static_cast<double>(outcome.recopied + outcome.rest) <=
+         times_data * static_cast<double>(outcome.data);
+}
+
 }  // namespace
 
 bool HandoverRule::gains(double share_left, bool costs_faults) {
@@ -50,9 +55,30 @@ void HandoverRule::on_outage(Time since, Time now) {
   outage_ = {length, now};
 }
 
-void HandoverRule::begin_pass(Verdict why) {
+void HandoverRule::hand_over_by(Time deadline, bool is_urgent) {
+  deadline_ = deadline;
+  is_urgent_ = is_urgent;
+}
+
+void HandoverRule::begin_pass(Verdict why, const Outcome& outcome) {
   if (pass_.awaits_path) awaited_ += pass_time();
-  pass_ = {.began_at = link_.now, .awaits_path = why == Verdict::kAwaitsPath};
+  const bool awaits_path = why == Verdict::kAwaitsPath;
+  pass_ = {.began_at = link_.now,
+           .awaits_path = awaits_path,
+           .may_be_cut = why != Verdict::kHandOver && !is_brief(outcome.rest),
+           .is_patient = awaits_path || !recopies_at_most(kMostRecopiedInAHurry, outcome)};
+}
+
+// A pass that has lasted for some time is taken to last as long again. The first is never cut,
+// since most of its guest would then follow by post-copy, long after the deadline.
+bool HandoverRule::cuts_pass_short() const {
+  if (!pass_.may_be_cut) return false;
+  return (is_urgent_ && pass_.is_patient) ||
+         link_.now + std::min(pass_time(), kTimeToHandOver) >= deadline_;
+}
+
+double HandoverRule::seconds_to_send(uint64_t pages) const {
+  return link_.pages_per_s > 0 ? static_cast<double>(pages) / link_.pages_per_s : 0;
 }
 
 uint64_t HandoverRule::idle_pages() const {
@@ -67,13 +93,12 @@ bool HandoverRule::pass_was_slow() const {
 
 // The next pass may take longer than the last.
 bool HandoverRule::is_in_a_hurry() const {
-  return link_.now + 2 * pass_time() + kTimeToHandOver >= deadline_;
+  return is_urgent_ || link_.now + 2 * pass_time() + kTimeToHandOver >= deadline_;
 }
 
 bool HandoverRule::is_within_bound(const Outcome& outcome) const {
-  const double most = is_in_a_hurry() ? kMostRecopiedInAHurry : kMostRecopied;
-  return static_cast<double>(outcome.recopied + outcome.rest) <=
-         most * static_cast<double>(outcome.data);
+  return recopies_at_most(is_in_a_hurry() ? kMostRecopiedInAHurry : kMostRecopied, outcome) &&
+         link_.now + from_seconds(seconds_to_send(outcome.rest)) < deadline_;
 }
 
 // The rate errs on the high side, and a rest may grow before the stop, so it must fit twice.
@@ -86,8 +111,7 @@ bool HandoverRule::awaits_path(const Outcome& outcome) const {
   if (is_in_a_hurry() || !is_within_bound(outcome)) return false;
   const bool is_brief = this->is_brief(outcome.rest);
   const double least_saved = price(is_brief || outcome.costs_faults);
-  const double rest_s =
-      link_.pages_per_s > 0 ? static_cast<double>(outcome.rest) / link_.pages_per_s : 0;
+  const double rest_s = seconds_to_send(outcome.rest);
   double risk_s = 0;
   bool is_unsettled = false;
   if (outage_ && !is_brief) {

@@ -61,16 +61,19 @@ class HandoverRule {
   void on_hindered() { pass_.was_hindered = true; }
   // The destination is back, after it was last heard at `since`.
   void on_outage(Time since, Time now);
-  // The guest is of no use to its job unless it is handed over by then. If that is near or past,
+  // A guest that is not handed over by the deadline stays. If that is near, or the move is urgent,
   // the move is in a hurry: it never waits for its path, and it has the lower bound.
-  void hand_over_by(Time deadline) { deadline_ = deadline; }
+  void hand_over_by(Time deadline, bool is_urgent);
 
   Verdict judge(const Outcome& outcome) const;
   // Whether the path alone is a reason not to split this guest now.
   bool awaits_path(const Outcome& outcome) const;
-  void begin_pass(Verdict why);
+  void begin_pass(Verdict why, const Outcome& outcome);
+  // A hurry has come up since this later pass began, and can't wait for its end.
+  bool cuts_pass_short() const;
 
   const Link& link() const { return link_; }
+  bool is_brief(uint64_t rest) const;
   // What the link could have sent in this pass, while it waited for the source or for a round trip.
   uint64_t idle_pages() const;
   bool pass_was_hindered() const { return pass_.was_hindered; }
@@ -83,6 +86,8 @@ class HandoverRule {
     Duration idle{};
     bool was_hindered = false;
     bool awaits_path = false;  // it is made for that reason
+    bool may_be_cut = false;   // it is a later pass, and not a brief one
+    bool is_patient = false;   // a move in a hurry would not have begun it
   };
   struct Outage {
     Duration length;
@@ -93,11 +98,12 @@ class HandoverRule {
   bool pass_was_slow() const;
   bool is_in_a_hurry() const;
   bool is_within_bound(const Outcome& outcome) const;
-  bool is_brief(uint64_t rest) const;
+  double seconds_to_send(uint64_t pages) const;
 
   Link link_;
   Pass pass_;
   Time deadline_ = Time::max();
+  bool is_urgent_ = false;
   Duration awaited_{};  // the path, in earlier passes
   std::optional<Outage> outage_;
   // The usual rate is the best that the move has kept up for a whole window.

@@ -20,10 +20,16 @@ class Rule : public ::testing::Test {
     }
     rule.observe({.now = now, .pages_per_s = pages_per_s});
     const double share_left = static_cast<double>(rest) / static_cast<double>(pages);
-    const Verdict verdict = rule.judge({rest, share_left, kData, recopied});
-    rule.begin_pass(verdict);
+    const HandoverRule::Outcome outcome{rest, share_left, kData, recopied};
+    const Verdict verdict = rule.judge(outcome);
+    rule.begin_pass(verdict, outcome);
     recopied += rest;
     return verdict;
+  }
+  // Time passes in the middle of a pass.
+  bool is_cut_after(Duration time) {
+    rule.observe({.now = now += time, .pages_per_s = kUsual});
+    return rule.cuts_pass_short();
   }
   void outage(Duration length) {
     rule.on_hindered();
@@ -120,7 +126,7 @@ TEST_F(Rule, EveryMoveEndsWithinItsBound) {
 }
 
 TEST_F(Rule, AnUrgentMoveAwaitsNoPath) {
-  rule.hand_over_by(now);
+  rule.hand_over_by(Time::max(), /*is_urgent=*/true);
   EXPECT_EQ(pass(kData, 10'000), Verdict::kGains);
   outage(4s);
   EXPECT_EQ(pass(10'000, 10'000, kUsual / 4), Verdict::kHandOver);
@@ -128,10 +134,40 @@ TEST_F(Rule, AnUrgentMoveAwaitsNoPath) {
 
 TEST_F(Rule, TheWaitEndsBeforeTheWindowCloses) {
   const Time closes_at = now + 60s;
-  rule.hand_over_by(closes_at);
+  rule.hand_over_by(closes_at, /*is_urgent=*/false);
   pass(kData, 20'000);
   EXPECT_GE(wait_with(20'000, kUsual / 4), 24s);
   EXPECT_LE(now + 5s, closes_at);
+}
+
+TEST_F(Rule, UrgencyCutsOnlyAPassThatItWouldNotHaveBegun) {
+  rule.hand_over_by(Time::max(), /*is_urgent=*/true);
+  EXPECT_FALSE(is_cut_after(1s));
+  EXPECT_EQ(pass(kData, 40'000), Verdict::kGains);
+  EXPECT_FALSE(is_cut_after(1s));
+  rule.hand_over_by(Time::max(), /*is_urgent=*/false);
+  EXPECT_EQ(pass(40'000, 20'000), Verdict::kGains);
+  EXPECT_FALSE(is_cut_after(1s));
+  rule.hand_over_by(Time::max(), /*is_urgent=*/true);
+  EXPECT_TRUE(is_cut_after(0s));
+}
+
+TEST_F(Rule, ASlowLaterPassIsCutBeforeTheWindowCloses) {
+  rule.hand_over_by(now + 70s, /*is_urgent=*/false);
+  EXPECT_EQ(pass(kData, 40'000), Verdict::kGains);
+  EXPECT_FALSE(is_cut_after(54s));
+  EXPECT_TRUE(is_cut_after(2s));
+}
+
+TEST_F(Rule, TheFirstPassIsNeverCut) {
+  rule.hand_over_by(now + 1s, /*is_urgent=*/true);
+  rule.on_sent(100, now);
+  EXPECT_FALSE(is_cut_after(900ms));
+}
+
+TEST_F(Rule, NoPassBeginsThatWouldOutlastTheWindow) {
+  rule.hand_over_by(now + 12s, /*is_urgent=*/false);
+  EXPECT_EQ(pass(kData, 30'000), Verdict::kHandOver);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ TEST_F(Passes, GoOnWhileTheyShrinkWhatIsLeft) {
 }
 
 TEST_F(Passes, InAHurrySendAtMostHalfOfTheDataAgain) {
-  pair.source->hand_over_by(pair.now);
+  pair.source->hand_over_by(Time::max(), /*is_urgent=*/true);
   end_pass_with(110);
   EXPECT_FALSE(has_stopped());
   end_pass_with(60);
@@ -61,10 +61,24 @@ TEST_F(Passes, OneThatWasHinderedIsMadeAgainButNotForEver) {
 }
 
 TEST_F(Passes, InAHurryOneThatWasHinderedIsNotMadeAgain) {
-  pair.source->hand_over_by(pair.now);
+  pair.source->hand_over_by(Time::max(), /*is_urgent=*/true);
   ASSERT_TRUE(pair.run_until(is(Message::kFetch)));
   lose_the_channel();
   end_pass_with(200);
+  EXPECT_TRUE(has_stopped());
+  EXPECT_THAT(rest(), HasSubstr("destination: completed"));
+}
+
+TEST_F(Passes, UrgencyEndsAPatientOneInItsMiddle) {
+  for (int pass = 0; pass < 2; ++pass) {  // the second shows a rate at which the rest is not brief
+    ASSERT_TRUE(pair.run_until(is(Message::kFetch)));
+    lose_the_channel();
+    end_pass_with(200);
+  }
+  ASSERT_TRUE(pair.run_until(is_copied_again));
+  EXPECT_FALSE(has_stopped());
+  pair.source->hand_over_by(Time::max(), /*is_urgent=*/true);
+  pair.poll();
   EXPECT_TRUE(has_stopped());
   EXPECT_THAT(rest(), HasSubstr("destination: completed"));
 }

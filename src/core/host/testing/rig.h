@@ -16,7 +16,10 @@ struct FakeMigration final : Migration {
 
   wire::MigrationReport report() override { return {}; }
   void hold_handover(bool held) override { is_held = held; }
-  void hand_over_by(Time time) override { deadline = time; }
+  void hand_over_by(Time time, bool urgent) override {
+    deadline = time;
+    is_urgent = urgent;
+  }
   void on_verdict(const wire::Orders::Verdict&) override { actions.push_back("verdict"); }
   void on_guest_died() override { actions.push_back("guest died"); }
   void allow_handover() override { actions.push_back("allow handover"); }
@@ -25,6 +28,7 @@ struct FakeMigration final : Migration {
   Actions& actions;
   bool is_held = false;
   Time deadline;
+  bool is_urgent = false;
 };
 
 struct FakeGuest final : Guest {
