@@ -638,3 +638,7 @@ For the others, `prepared_moves_test.cc` gives the move up, loses that write, an
 - The first is as strict for a move in a hurry. But no test now holds a real `Source` to the new bound while its passes gain: `Rule.EveryMoveEndsWithinItsBound` keeps its own count, and so misses a fault in `Precopy`'s.
 - The second is **not as strict, and is not accepted.** The old check fixed the number of passes. The new one allows 3 to 14, so the old code passes it too. Time is fake there, so it should demand the exact number.
 - The simulator's check of a slow source stays as it is. Seed 143 shows passes that gain nothing, so the rule must change.
+
+**What followed,** which has had no independent check yet. Two new tests hold the real `Precopy` to an exact number of passes, and the old code gives three in both:
+`Precopy.MakesAsManyHinderedPassesAsFitInEightTimesTheData` without digests, and `ExcusedPass.IsMadeAgainUntilTheSweepsHaveSentEightTimesTheData` with them.
+`Passes.OneThatWasHinderedIsMadeAgainButNotForEver` stays beside them, to show that a `Source` tells the rule of an outage. Its own number depends on the rates after each resume, and is not yet pinned.

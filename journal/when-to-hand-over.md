@@ -54,7 +54,7 @@ The large guests were not run. The outrunner will probably send more than its ta
 - **A link that was slow before the move began** passes for usual. The shared uplink gains only because its passes meet congestion.
 
 ## What a review found
-None of this is fixed yet.
+[The next section](#what-was-changed-after-it) has the cures. The tables above predate them.
 
 - **The leader takes a patient move for a stuck one.** No report counts pages that are sent again, so a job shows no progress after its move's first pass.
   With `--stuck-after-s 6`, 96 MiB and k = 0.9, the job was called stuck after four passes, and with 3ba5b251's agent it was not (`tests/bugs/patient_move_makes_its_job_stuck.py`, one run each).
@@ -66,6 +66,19 @@ None of this is fixed yet.
 - **At k = 2 the rule does not keep its price.** The job pays 22 to 31 s for 0.1 to 0.4 s, where 50 ms a second asks for 1.1 to 1.6 s. For even writes, a first pass leaves 1 - (1 - e^-k) / k of the data, and no pass leaves under 1 - 1 / k.
   At k = 2 those are 57% and 50%, yet a first pass "gains" up to 62%. And each sweep is judged by what the last one gained, so one too many is made. A `kLevelOfFirstPass` of 0.55 should end such a move after one pass; that is not tried.
 - **A hurry is judged only between passes.** A job that turns urgent, or a window that closes, waits for a whole slow pass.
+
+## What was changed after it
+None of this is measured yet. The figures are reckoned for a guest that writes evenly.
+
+- **Progress.** The source's count of all pages sent is [progress too](bugs/passes-patient-move-is-called-stuck.md).
+- **A sweep is judged by the rest that it saved,** over the pages that it sent. The sweeps' own counts lag by half a pass, so they count only within the samples' error. For a guest of under 4 MiB, as in the simulator, that error is 0.
+  The next sweep is expected to save half as much. That stops k = 1 after five passes and k = 1.4 after three, where the next would have saved 0.08 and 0.03 s a second.
+  The other option was to extrapolate from the last two savings. It fails for a small hot set, whose first pass saves far more than any sweep can.
+- **A protecting sweep** no longer counts as a whole pass. It must leave less than it found, plus what the link could have sent while it idled.
+- **A first pass gains only if it leaves at most 52%,** which is k = 1.7. So at k = 2 the job should take as long as before the rule, and the guest lose as much. **The goal of 3.4 s is given up:** no pass leaves under 50% of the data, against 57% after the first.
+- **A hurry acts in mid-pass.** Urgency and the window's end are now apart, since an urgent move must still make its first pass.
+
+The simulator's check of a slow source can still fail for a guest with k near 1 whose passes truly gain: five passes and the rest come to 2.5 copies.
 
 ## Wrong guesses
 - **That congestion is always worth waiting out.** The simulator's source that is slow for good (seed 1600) made 14 passes on a link that never changed. A hindrance that slows no pass is now awaited only for as long as the split would last. The tables above predate that. Afterwards one run of the brownout lost 0.023 s, and one of the shared uplink 0.027 s.

@@ -330,6 +330,22 @@ class ExcusedPass : public Sweeps {
   }
 };
 
+// Each sweep sends all of the data, so exactly eight fit in the bound.
+TEST_F(ExcusedPass, IsMadeAgainUntilTheSweepsHaveSentEightTimesTheData) {
+  first_pass(8);
+  int sweeps = 0;
+  for (Precopy::Step step{}; step != Precopy::Step::kHandOver && sweeps < 100;) {
+    precopy.on_hindered();
+    step = precopy.next(Precopy::Pass::kDone);
+    if (step == Precopy::Step::kAnotherPass) ++sweeps;
+    if (step == Precopy::Step::kMoreOfThePass) copy_stale();
+    if (step != Precopy::Step::kSync) continue;
+    if (precopy.sync().kind == Kind::kSample) write({0, kImagePages});
+    answer_sync();
+  }
+  EXPECT_EQ(sweeps, 8);
+}
+
 TEST_F(ExcusedPass, ProtectsNothing) {
   EXPECT_EQ(copy_while(/*guest_undoes_them=*/false), kImagePages);
   EXPECT_EQ(protected_pages, 0);

@@ -186,6 +186,29 @@ TEST(Precopy, AGuestThatOutwritesTheLinkIsHandedOverEarlyIfThereIsRoom) {
   EXPECT_FALSE(ends_early(8, Precopy::Pass::kMayEndEarly, /*hindered=*/true));
 }
 
+// Every pass is hindered, and leaves the same rest. No time passes, so only the bound can end them.
+uint64_t count_hindered_passes(uint64_t rest) {
+  FirstPass move(Precopy::Pass::kUnderWay);
+  move.pass = Precopy::Pass::kDone;
+  wire::Fetch fetch;
+  fetch.set_kind(wire::Fetch::PROVISIONAL);
+  encode_ranges(PageRanges{{0, rest}}, *fetch.mutable_ranges());
+  wire::Pages answer;
+  EXPECT_TRUE(move.server.answer(fetch, answer));
+  move.memory.dirty.insert({0, rest});
+  for (uint64_t passes = 1; passes < 1000; ++passes) {
+    move.precopy.on_hindered();
+    EXPECT_EQ(move.sync(), Precopy::Step::kSync);
+    if (move.sync() == Precopy::Step::kHandOver) return passes;
+  }
+  return 0;
+}
+
+TEST(Precopy, MakesAsManyHinderedPassesAsFitInEightTimesTheData) {
+  EXPECT_EQ(count_hindered_passes(60), 1 + 8 * kPages / 60);
+  EXPECT_EQ(count_hindered_passes(37), 1 + 8 * kPages / 37);  // which is exactly eight times
+}
+
 TEST(Precopy, ProtectsOnlyWhatIsAboutToBeCopied) {
   FirstPass first(Precopy::Pass::kMayEndEarly);
   while (first.page < kPages / 2) {
