@@ -63,6 +63,7 @@ class Outbound final : public Migration {
   void on_process_ended() override;
   void hold_handover(bool held) override;
   void hand_over_by(Time deadline, bool is_urgent) override;
+  void set_precedence(wire::Orders::Migrate::Precedence precedence) override;
   void greet(Socket& socket, const wire::Frame& hello);
 
  private:

@@ -39,6 +39,7 @@ void Host::migrate(const wire::Orders::Migrate& order, double leaders_date) {
   const bool waits = order.wait() || window.has_closed(machine_.now());
   guest->outbound_record().handover_allowed = waits ? 0 : window.to_record();
   guest->outbound()->hand_over_by(window.end(), order.urgent());
+  guest->outbound()->set_precedence(order.precedence());
   guest->outbound()->hold_handover(waits);
   if (!waits) guest->outbound()->allow_handover();
 }

@@ -40,6 +40,7 @@ class Migration {
   virtual void hold_handover(bool /*held*/) {}
   // See HandoverRule::hand_over_by().
   virtual void hand_over_by(Time /*deadline*/, bool /*is_urgent*/) {}
+  virtual void set_precedence(wire::Orders::Migrate::Precedence /*precedence*/) {}
   // See Source::on_process_ended().
   virtual void on_process_ended() {}
 

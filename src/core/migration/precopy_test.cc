@@ -110,6 +110,55 @@ TEST_F(Passes, GoOnThroughAPauseWhileTheHandoverIsHeld) {
   EXPECT_TRUE(pair.destination_has_it_all());
 }
 
+// The guest writes all of its memory all the time.
+class LeadersTurns : public Transcript {
+ protected:
+  using Order = wire::Orders::Migrate;
+  static constexpr uint64_t kBusyPages = 8192;  // too many to be brief, at a packet in 5 ms
+
+  LeadersTurns() : Transcript(wire::HYBRID, kBusyPages) {}
+  bool has_stopped() const { return !pair.runs_on_source; }
+
+  // Returns the pages that were sent meanwhile.
+  uint64_t run_under(Order::Precedence precedence, Duration time) {
+    uint64_t pages = 0;
+    pair.loses = [&](const Packet& packet) {
+      pages += packet.pages.size();
+      return false;
+    };
+    for (const Time end = pair.now + time; pair.now < end && !has_stopped();) {
+      pair.source->set_precedence(precedence, pair.now);
+      for (uint64_t page = 0; page < kBusyPages; ++page) pair.touch(page, 205);
+      pair.packets.empty() ? pair.wait(50ms) : deliver_slowly();
+    }
+    pair.loses = [](const Packet&) { return false; };
+    return pages;
+  }
+  void deliver_slowly() {
+    pair.now += 5ms;
+    pair.deliver();
+  }
+};
+
+TEST_F(LeadersTurns, AGuestIsNotSplitOutOfTurnButNeedsNoLeaderToGoOn) {
+  EXPECT_GT(run_under(Order::AWAITS_SPLIT, 20s), 2 * kBusyPages);
+  ASSERT_FALSE(has_stopped());
+  EXPECT_THAT(rest(), HasSubstr("destination: completed"));
+}
+
+TEST_F(LeadersTurns, AMoveThatYieldsStillSendsAndSaysThatItWaits) {
+  bool has_waited = false;
+  uint64_t pages = 0;
+  for (int second = 0; second < 20; ++second) {
+    pages += run_under(Order::YIELDS, 1s);
+    ASSERT_FALSE(has_stopped());
+    has_waited |= pair.source->report(pair.now).waits_for_turn();
+  }
+  EXPECT_TRUE(has_waited);
+  EXPECT_GT(pages, kBusyPages);
+  EXPECT_THAT(rest(), HasSubstr("destination: completed"));
+}
+
 // The source has cleared the dirty bits for copies that never arrive.
 TEST_F(Passes, ACopyThatIsLostLeavesNoOlderOneInItsPlace) {
   end_pass_with(80);

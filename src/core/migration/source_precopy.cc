@@ -22,9 +22,6 @@ bool Source::precopy_is_over(Agreed& agreed, Time now) {
       agreed.proceeding && destination_has_room_ && !has_outgrown_its_room(agreed);
   Pass pass = has_room ? Pass::kMayEndEarly : Pass::kUnderWay;
   if (agreed.ready) pass = Pass::kDone;
-  if (told_to_wait_ && (!agreed.ready || now < passed_at_ + kBetweenHeldPasses)) {
-    pass = Pass::kUnderWay;
-  }
   if (agreed.waits_until || is_congested(now)) precopy_.on_hindered();
   precopy_.rule().observe(
       {.now = now,
@@ -32,8 +29,11 @@ bool Source::precopy_is_over(Agreed& agreed, Time now) {
        .round_trip = patience().round_trip(),
        .pages_that_fit = may_send_residue(agreed) ? bytes_that_fit(now) / kPageBytes : 0,
        .is_idle = agreed.ready});
+  const bool is_held = told_to_wait_ || (precedence(now) != wire::Orders::Migrate::GOES &&
+                                         !precopy_.rule().is_brief(precopy_.pages_left()));
+  if (is_held && (!agreed.ready || now < passed_at_ + kBetweenHeldPasses)) pass = Pass::kUnderWay;
   using Step = Precopy::Step;
-  const Step step = precopy_.next(pass, told_to_wait_);
+  const Step step = precopy_.next(pass, is_held);
   if (step == Step::kHandOver || step == Step::kWait) return step == Step::kHandOver;
   if (step == Step::kSync) {
     begin_sync();

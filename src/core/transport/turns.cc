@@ -28,7 +28,7 @@ Turns::Place::~Place() {
 
 std::optional<Time> Turns::Place::ask(uint64_t pages_left, Time now) {
   const uint64_t rank = rank_ = 1 + pages_left;
-  const Duration in_cycle = (now.time_since_epoch() + turns_.wall_clock_offset_) % kCycle;
+  const Duration in_cycle = turns_.into_cycle(now);
   const MutexLock lock(turns_.mutex_);
   turns_.measure(in_cycle < kOpening, now);
 
@@ -40,6 +40,17 @@ std::optional<Time> Turns::Place::ask(uint64_t pages_left, Time now) {
   }
   if (in_cycle < kOpening || ahead < turns_.count_) return std::nullopt;
   return now + std::min(ahead == turns_.count_ ? kWaitIfNext : kMeasuringTime, kCycle - in_cycle);
+}
+
+std::optional<Time> Turns::Place::yield(Time now) {
+  stand_aside();
+  const Duration in_cycle = turns_.into_cycle(now);
+  if (in_cycle < kOpening) return std::nullopt;
+  return now + std::min(kMeasuringTime, kCycle - in_cycle);
+}
+
+Duration Turns::into_cycle(Time now) const {
+  return (now.time_since_epoch() + wall_clock_offset_) % kCycle;
 }
 
 void Turns::measure(bool is_opening, Time now) {

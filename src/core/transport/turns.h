@@ -33,6 +33,8 @@ class Turns {
     void go_first() { rank_ = 0; }
     // Nothing if this pre-copy may send. Otherwise, when to ask again.
     std::optional<Time> ask(uint64_t pages_left, Time now);
+    // Likewise, for one that gives way to other hosts' moves, and so sends only in the openings.
+    std::optional<Time> yield(Time now);
     void on_sent(uint64_t bytes) { turns_.sent_bytes_ += bytes; }
 
    private:
@@ -46,6 +48,7 @@ class Turns {
   explicit Turns(Duration wall_clock_offset = {}) : wall_clock_offset_(wall_clock_offset) {}
 
  private:
+  Duration into_cycle(Time now) const;
   void measure(bool is_opening, Time now) FERRY_REQUIRES(mutex_);
 
   const Duration wall_clock_offset_;

@@ -53,6 +53,14 @@ TEST_F(Crowd, MovesThatCannotFillTheLinkAloneGoTogether) {
 
 TEST_F(Crowd, OneThatIsStuckHoldsNobodyUpForLong) { EXPECT_GT(run(9s, {0, kLink}).back(), 0.9); }
 
+TEST_F(Crowd, OneThatYieldsSendsForAFifthOfTheTimeAndTakesNoTurn) {
+  int sending = 0;
+  for (int tick = 0; tick < 300; ++tick, now += kTick) sending += !places[0].yield(now);
+  EXPECT_EQ(sending, 60);
+  now += 1s;
+  EXPECT_FALSE(places[1].ask(1000, now));
+}
+
 TEST_F(Crowd, ASplitGuestGoesBeforeEveryPrecopy) {
   now += 1s;
   places[7].go_first();
