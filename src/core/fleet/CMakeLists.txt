@@ -7,6 +7,7 @@ ferry_test(concerns_test status/concerns_test.cc LINKS ferry_concerns)
 ferry_library(ferry_planner
   planner/course.cc planner/links.cc planner/planner.cc planner/rehearsal.cc planner/room.cc planner/trial.cc
   planner/gathering.cc planner/make_room.cc planner/pace.cc planner/packing.cc planner/spread.cc planner/waves.cc
+  planner/precedence.cc
   LINKS ferry_base ferry_wire)
 
 # Lowest layer first.
@@ -51,6 +52,7 @@ ferry_test(fleet_test
   jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc jobs/unmovable_test.cc
   dispatch/readiness_test.cc
   jobs/later_passes_test.cc
+  planner/precedence_test.cc dispatch/busy_guests_test.cc
   observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
   planner/planner_test.cc planner/full_cells_test.cc

@@ -216,6 +216,9 @@ class Dispatch {
                          survey_.reasons_to_leave[index]);
     }
     for (const Index index : moves_.releases) release_move(model_, *survey_.flows[index]);
+    for (Index index = 0; index < survey_.flows.size(); ++index) {
+      set_precedence(model_, *survey_.flows[index], moves_.precedence[index]);
+    }
     for (const Migration* migration : survey_.flows) {
       // Another leader released an adopted pre-copy phase. Release it again, in case its agent
       // restarts.

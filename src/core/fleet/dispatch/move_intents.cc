@@ -154,6 +154,12 @@ void release_move(Model& model, const Migration& migration) {
   if (was_held) migration.released_at = model.now();
 }
 
+void set_precedence(Model& model, const Migration& migration, Layout::Flow::Precedence precedence) {
+  if (migration.intent->precedence == precedence) return;
+  model.edit(migration).precedence = precedence;
+  migration.was_held_back = true;
+}
+
 void withdraw_unwanted_moves(Model& model) {
   const bool any_rescue = std::ranges::any_of(model.jobs(), [](const auto& entry) {
     return entry.second.request().urgent() && entry.second.may_start_moves();

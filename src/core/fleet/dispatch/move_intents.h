@@ -10,6 +10,7 @@ namespace ferry::fleet {
 void start_move(Model& model, const Job& job, const Vm& vm, const Host& source,
                 const Host& destination, bool parked, const ForwarderChooser& forwarders);
 void release_move(Model& model, const Migration& migration);
+void set_precedence(Model& model, const Migration& migration, Layout::Flow::Precedence precedence);
 
 // Those that the rules now forbid, and those that stand in the way of a rescue or a test.
 void withdraw_unwanted_moves(Model& model);

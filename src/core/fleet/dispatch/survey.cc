@@ -164,6 +164,7 @@ Survey::Survey(const Model& model, Scope scope, const Job* proposed) : model_(mo
     if (const Layout::Flow& flow = layout.flows.back(); flow.may_stay) {
       move_member(layout, flow.label, flow.source, flow.destination);
     }
+    add_experience(model, *migration, layout.flows.back());
     add_if_straggling(*migration);
   }
 }

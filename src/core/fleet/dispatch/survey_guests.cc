@@ -122,6 +122,9 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
   const Treatment& treatment = *vm.treatment;
   rules_.restrict(guest, spec, treatment, request);
   avoid_rejecters(model_, *jobs[job], vm, layout, guest);
+  if (treatment.mode(request).value_or(model_.settings.default_mode) == wire::HYBRID) {
+    guest.written_mbit = to_mbit(*vm.written_bytes_per_s);
+  }
   if (!why_unmovable(*hosts[host]->report, spec, treatment.mode(request)).empty()) {
     guest.unfit_kinds.resize(kinds_.size());
     std::iota(guest.unfit_kinds.begin(), guest.unfit_kinds.end(), 0);

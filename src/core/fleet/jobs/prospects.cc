@@ -23,6 +23,10 @@ constexpr Duration kTimeToTellEnds = 10s;
 constexpr uint32_t kVainRedials = 3;
 // Shorter moves show how long orders take, and not how quickly their source sends.
 constexpr double kSecondsToShowRate = 3;
+// No move waits for one that has stood for so long. One that yields stands for under 3 s.
+constexpr Duration kLongestStand = 10s;
+// Nor does any wait so near the end of its window, since a guest that misses that has to stay.
+constexpr double kLastSecondsOfWindow = 30;
 
 double gib_being_reserved(const Host& destination) {
   double gib = 0;
@@ -197,6 +201,11 @@ void add_experience(const Model& model, Layout& layout) {
       layout.racks[entry.rack].sent_mbit = to_mbit(uplink->second.out);
       layout.racks[entry.rack].received_mbit = to_mbit(uplink->second.in);
     }
+    if (const auto uplink = cell.narrow_uplinks.find(host.rack());
+        uplink != cell.narrow_uplinks.end()) {
+      layout.racks[entry.rack].narrow_out_mbit = to_mbit(uplink->second.out.rate());
+      layout.racks[entry.rack].narrow_in_mbit = to_mbit(uplink->second.in.rate());
+    }
   }
   for (const auto& [names, path] : cell.paths) {
     // A source that seems slow shows by another path whether it is.
@@ -212,6 +221,22 @@ void add_experience(const Model& model, const Vm& vm, Layout::Guest& guest) {
     guest.tried.push_back(
         {host->index_in_plan, std::max(kRiskOfRetry, setbacks.risk(model.awake()))});
   }
+}
+
+void add_experience(const Model& model, const Migration& migration, Layout::Flow& flow) {
+  const Progress& progress = *migration.progress;
+  if (migration.spec.mode() == wire::HYBRID) {
+    flow.written_mbit =
+        to_mbit(progress.written_bytes_per_s > 0 ? progress.written_bytes_per_s
+                                                 : *(*migration.vm)->written_bytes_per_s);
+  }
+  const Job* job = model.job_of(migration);
+  flow.takes_turns = progress.figures.bytes_done() > 0 && !is_handover_held(model, migration) &&
+                     model.now() - progress.progressed_at() < kLongestStand &&
+                     (!job || window_left_s(model, *job) > kLastSecondsOfWindow);
+  flow.is_committed = migration.status->committed;
+  flow.started_at = progress.figures.started_at();
+  flow.precedence = migration.intent->precedence;
 }
 
 bool is_handover_held(const Model& model, const Migration& migration) {
@@ -238,7 +263,10 @@ double seconds_left(const Model& model, const Layout& layout, const Migration& m
 
 std::optional<Doubt> doubt_about(const Model& model, const Layout& layout,
                                  const Migration& migration) {
-  if (migration.status->committed || !migration.status->abort_reason.empty()) return std::nullopt;
+  if (migration.status->committed || !migration.status->abort_reason.empty() ||
+      migration.yields()) {
+    return std::nullopt;
+  }
   const Pace pace = pace_of(layout, migration);
   const double done = migration.progress->figures.bytes_done();
   const double left = bytes_left(migration);

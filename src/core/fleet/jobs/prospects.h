@@ -9,6 +9,7 @@ namespace ferry::fleet {
 // For a layout that has every host, each at its `index_in_plan`.
 void add_experience(const Model& model, Layout& layout);
 void add_experience(const Model& model, const Vm& vm, Layout::Guest& guest);
+void add_experience(const Model& model, const Migration& migration, Layout::Flow& flow);
 
 // Whether its source must keep the guest for now, because of its destination or its job's window.
 bool is_handover_held(const Model& model, const Migration& migration);

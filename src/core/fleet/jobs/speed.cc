@@ -294,7 +294,8 @@ bool is_advancing(const Model& model, const Migration& move) {
 bool is_held_back(const Model& model, const Migration& move) {
   const Job* owner = model.job_of(move);
   const double cap = from_mbit(move.progress->destination->bandwidth_mbit());
-  return (owner && owner->request().fill()) || (cap > 0 && move.progress->bytes_per_s > cap / 2);
+  return (owner && owner->request().fill()) || move.yields() ||
+         (cap > 0 && move.progress->bytes_per_s > cap / 2);
 }
 
 void watch_move(const Model& model, const Host& host, const Migration& move, Duration elapsed) {

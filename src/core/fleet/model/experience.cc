@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <utility>
+
+#include "core/fleet/planner/links.h"
 
 namespace ferry::fleet {
 namespace {
@@ -27,6 +30,13 @@ constexpr int kHalfLivesRemembered = 15;
 constexpr uint32_t kRejectionsThatLast = 3;
 constexpr Duration kTimeThatRejectionsLast = 30s;  // longer than a restart of libvirtd
 constexpr Duration kTryRejecterAgainAfter = 10min;
+// Of what a narrow uplink carried, while some of its moves yield. Under this they yield in vain.
+constexpr double kLeastShareKept = 0.75;
+constexpr Duration kShortestWindow = 1s;
+constexpr int kIdleWindowsOfATrial = 2;  // one may be the gap between two turns
+constexpr Duration kDisproofLasts = 5min;
+// Then moves are let onto the uplink again, or nobody would learn that it has been mended.
+constexpr Duration kNarrownessLasts = 30s;
 
 }  // namespace
 
@@ -73,6 +83,55 @@ Departures::Sum Departures::sum(const std::function<bool(const Host&)>& counts_d
     all.seconds += move.seconds;
   }
   return all;
+}
+
+void NarrowUplink::add(const Sample& sample) {
+  if (std::exchange(window_.sampled_at, sample.at) != sample.at) {
+    window_.length += sample.elapsed;
+    window_.source = nullptr;
+    window_.is_shared = false;
+  }
+  window_.bytes += sample.bytes;
+  if (sample.yields) {
+    window_.yielded_for += sample.elapsed;
+    return;
+  }
+  window_.bytes_alone += sample.rate_alone * to_seconds(sample.elapsed);
+  window_.least_share = std::max(window_.least_share, sample.least_share);
+  if (window_.source == nullptr) {
+    window_.source = sample.source;
+    window_.destination = sample.destination;
+  }
+  if (sample.source != window_.source && sample.destination != window_.destination &&
+      !std::exchange(window_.is_shared, true)) {
+    window_.shared_for += sample.elapsed;
+  }
+}
+
+void NarrowUplink::end_window(Time now) {
+  const Window window = std::exchange(window_, {});
+  const double carried =
+      window.length >= kShortestWindow ? window.bytes / to_seconds(window.length) : 0;
+  const bool falls_short =
+      carried > 0 && crowds_out(window.bytes_alone / window.bytes, window.least_share);
+  // The rate is never lowered while moves yield, or slow hosts would confirm ever fewer turns.
+  if (rate_ > 0 && window.yielded_for > window.length / 2) {
+    confirmed_at_ = now;
+    const bool is_idle = falls_short && carried < kLeastShareKept * rate_;
+    idle_windows_ = is_idle ? idle_windows_ + 1 : 0;
+    // It may only have narrowed further, so it is measured once more before the guess is dropped.
+    if (idle_windows_ == kIdleWindowsOfATrial) rate_ = 0;
+    if (idle_windows_ == 2 * kIdleWindowsOfATrial) {
+      idle_windows_ = 0;
+      disproved_until_ = now + kDisproofLasts;
+    }
+  } else if (falls_short && window.shared_for > window.length / 2) {
+    rate_ = carried;
+    confirmed_at_ = now;
+  }
+  const bool holds =
+      rate_ > 0 && now >= disproved_until_ && now - confirmed_at_ <= kNarrownessLasts;
+  rate_ = holds ? std::max(rate_, carried) : 0;
 }
 
 void Setbacks::add(Time now, double lost_s) {

@@ -66,6 +66,19 @@ void note_pages_sent(Progress& progress, const wire::MigrationReport& report, Ti
   if (before > 0 && before != progress.pages_sent && do_arrive) progress.resent_at = now;
 }
 
+// The source's mean rests on a handful of samples at first. Later it falls if the passes are slow,
+// since a page that is written twice between two copies counts once.
+void note_writes(Progress& progress, const wire::MigrationReport& report) {
+  constexpr double kShareToTell = 0.25;  // of the first pass
+  const api::Migration& figures = progress.figures;
+  if (!report.has_written_pages_per_s() ||
+      figures.bytes_done() <= kShareToTell * figures.bytes_total()) {
+    return;
+  }
+  progress.written_bytes_per_s =
+      std::max({progress.written_bytes_per_s, to_bytes(report.written_pages_per_s()), 1.0});
+}
+
 // What is left of a lost guest goes on waiting and calling its source until it is deleted. That is
 // no part of its move.
 bool is_cleared_away(const Migration& migration, const MigrationObserved& seen,
@@ -357,7 +370,10 @@ void Observer::note_figures(const Migration& migration, const wire::MigrationRep
     figures.set_paused_for_s(static_cast<double>(report.paused_for_ms()) / 1e3);
   }
   if (report.data_pages() > 0) figures.set_bytes_total(to_bytes(report.data_pages()));
-  if (!from_destination) return note_pages_sent(progress, report, model_.now());
+  if (!from_destination) {
+    note_writes(progress, report);
+    return note_pages_sent(progress, report, model_.now());
+  }
 
   const double bytes = to_bytes(report.data_pages_arrived());
   // A new leader's first report of a move says nothing of when those pages came.

@@ -10,12 +10,14 @@
 #include <variant>
 
 #include "core/fleet/planner/links.h"
+#include "core/fleet/planner/precedence.h"
 #include "core/fleet/planner/room.h"
 #include "core/fleet/planner/spread.h"
 
 namespace ferry::fleet {
 namespace {
 
+using Crossing = Links::Crossing;
 using Guest = Layout::Guest;
 using FlowStage = Layout::Flow::Stage;
 
@@ -54,6 +56,7 @@ class Planner {
   }
 
   Moves plan() && {
+    moves_.precedence = give_precedence(layout_);
     count_flows();
     find_room_makers();
     queue_guests();
@@ -87,7 +90,7 @@ class Planner {
     for (const Layout::Flow& flow : layout_.flows) {
       count(flow.source, flow.destination, flow.job);
       busy_s_[flow.destination] += flow.seconds_left;
-      if (flow.stage == FlowStage::kRunning) running_.add(flow.source, flow.destination, flow.job);
+      if (flow.stage == FlowStage::kRunning) running_.add(Crossing::of(flow));
       if (flow.stage == FlowStage::kStalled) cut_paths_.emplace(flow.source, flow.destination);
     }
   }
@@ -111,8 +114,8 @@ class Planner {
       const bool go = layout_.hosts[source].steady && layout_.hosts[destination].steady &&
                       !path_is_cut(source, destination) &&
                       (job == kNone || !layout_.jobs[job].paused || is_test) &&
-                      (fills(job) || running_.can_carry(source, destination));
-      (go ? running_ : parked_).add(source, destination, job);
+                      (fills(job) || running_.can_carry(Crossing::of(flow)));
+      (go ? running_ : parked_).add(Crossing::of(flow));
       if (go) moves_.releases.push_back(index);
     }
   }
@@ -236,7 +239,7 @@ class Planner {
       const Index destination = std::get<Index>(choice);
       moves_.starts.push_back({*entry, destination, parked, spread_.narrows(guest, destination)});
       spread_.place(guest, destination);
-      links.add(source, destination, guest.job);
+      links.add(Crossing::of(guest, destination));
       count(source, destination, guest.job);
       busy_s_[destination] += pace_of(layout_, guest, destination).seconds(guest.pages);
       room_.place(guest, destination);
@@ -294,7 +297,7 @@ class Planner {
         !source.paths.empty() || source.sent_mbit > 0 || has_cut_path(guest.host);
     const std::tuple likes(rack_of(guest.host), is_particular ? guest.host : kNone, guest.job,
                            guest.pages, guest.label, guest.unfit_kinds, guest.selection,
-                           guest.seats);
+                           guest.seats, std::ilogb(1 + guest.written_mbit));
     const auto known = ordinary ? refusals_.find(likes) : refusals_.end();
     const Found found = known != refusals_.end() ? known->second : search(guest, links);
     if (found.sound != kNone) return found.sound;
@@ -348,7 +351,7 @@ class Planner {
     return below(host_flows_[host].in, job.max_per_host) &&
            (from == to || (below(uplink_flows_[from].out, job.max_per_rack) &&
                            below(uplink_flows_[to].in, job.max_per_rack))) &&
-           (job.fill || guest.tests_its_host || links.can_carry(guest.host, host));
+           (job.fill || guest.tests_its_host || links.can_carry(Crossing::of(guest, host)));
   }
 
   // Among equally suitable hosts, the one with the least cost wins. A move inside a rack is
@@ -515,8 +518,9 @@ class Planner {
   std::vector<Index> destinations_;
   std::vector<Index> emptied_;  // hosts that have no guest left to start, and will open again
   std::set<std::vector<Index>> restrictions_;  // the unfit kinds of the guests in those queues
-  std::map<std::tuple<Index, Index, Index, uint64_t, Label, std::vector<Index>, Index, wire::Seats>,
-           Found>
+  std::map<
+      std::tuple<Index, Index, Index, uint64_t, Label, std::vector<Index>, Index, wire::Seats, int>,
+      Found>
       refusals_;
   Index last_to_wait_ = kNone;  // a source
   Moves moves_;

@@ -4,7 +4,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "core/fleet/planner/pace.h"
+#include "core/fleet/planner/links.h"
 
 namespace ferry::fleet {
 namespace {
@@ -40,7 +40,7 @@ bool runs_freely(const Migration& move) {
          !move.progress->passes_zeros();
 }
 
-// Pages that are sent a second time show in no report.
+// Pages that are sent a second time are not in the count that rates are read from.
 bool may_be_recopying(const Migration& move) {
   const api::Migration& figures = move.progress->figures;
   const double left = figures.bytes_total() - figures.bytes_done();
@@ -101,6 +101,7 @@ void Learner::tick() {
     ++traffic.entering[move->destination->rack()];
   }
   for (const Migration* move : read) weigh_speed(*move, traffic);
+  sample_uplinks();
   note_contrasts(read);
   forget_old_paths();
   blame_hosts();
@@ -118,7 +119,8 @@ void Learner::count_bytes(const Migration& move) {
 bool Learner::read_speed(const Migration& move) {
   Speedometer& meter = move.speedometer.value_;
   const Progress& progress = *move.progress;
-  if (!runs_freely(move) || meter.bytes == 0 || progress.sampled_bytes < meter.bytes) {
+  if (!runs_freely(move) || move.yields() || meter.bytes == 0 ||
+      progress.sampled_bytes < meter.bytes) {
     meter = {meter.counted, 0, progress.sampled_at, progress.sampled_bytes};
     begin_streak(move);
     return false;
@@ -201,6 +203,44 @@ void Learner::weigh_speed(const Migration& move, const Traffic& traffic) {
            .seen_at = model_.awake(),
            .boots = boots_of(source, destination)};
   model_.plan_due = true;
+}
+
+// This goes by the sources' counts, since the later passes are what a narrow uplink harms.
+void Learner::sample_uplinks() {
+  const Time now = model_.now();
+  if (!cell_.sampled_at) cell_.sampled_at = cell_.window_began_at = now;
+  const Duration elapsed = now - *std::exchange(cell_.sampled_at, now);
+  for (const Migration* move : model_.totals->in_flight) {
+    const Progress& progress = *move->progress;
+    const uint64_t before = std::exchange(move->pages_sampled.value_, progress.pages_sent);
+    const Host& source = *move->source;
+    const Host& destination = *move->destination;
+    if (before == 0 || before > progress.pages_sent || source.rack() == destination.rack() ||
+        !runs_freely(*move) || progress.figures.paused_for_s() > 0) {
+      continue;
+    }
+    const double claimed =
+        from_mbit(slower(source.report->link_mbit(), destination.report->link_mbit()));
+    const double alone = slower(claimed > 0 ? claimed : cell_.best_rate,
+                                from_mbit(progress.destination->bandwidth_mbit()));
+    const NarrowUplink::Sample sample{
+        .source = &source,
+        .destination = &destination,
+        .at = now,
+        .elapsed = elapsed,
+        .bytes = to_bytes(progress.pages_sent - before),
+        .rate_alone = alone,
+        .least_share = least_share(progress.written_bytes_per_s, alone),
+        .yields = move->yields()};
+    cell_.narrow_uplinks[source.rack()].out.add(sample);
+    cell_.narrow_uplinks[destination.rack()].in.add(sample);
+  }
+  if (now - cell_.window_began_at < NarrowUplink::kWindow) return;
+  cell_.window_began_at = now;
+  for (auto& [rack, uplink] : cell_.narrow_uplinks) {
+    uplink.out.end_window(model_.awake());
+    uplink.in.end_window(model_.awake());
+  }
 }
 
 // A host that is quick with another peer is not what made a path slow.

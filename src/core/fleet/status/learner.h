@@ -25,6 +25,7 @@ class Learner {
   void begin_streak(const Migration& move);
   double rate_to_expect(const Migration& move, const Traffic& traffic) const;
   void weigh_speed(const Migration& move, const Traffic& traffic);
+  void sample_uplinks();
   void note_contrasts(const std::vector<const Migration*>& moves);
   void clear_mended_hosts(const Migration& arrived);
   void forget_old_paths();

@@ -119,7 +119,10 @@ void ModelHosts::migrate(Host& host, const wire::Orders::Migrate& order) {
       image.outbound = side_of(spec, wire::SOURCE);
       if (spec.vm().has_machine()) image.guest.mutable_condition()->set_domain("<domain/>");
     }
-    if (image.outbound && image.outbound->spec().id() == spec.id()) image.allowed = !order.wait();
+    if (image.outbound && image.outbound->spec().id() == spec.id()) {
+      image.allowed = !order.wait();
+      image.precedence = order.precedence();
+    }
   } else if (found == host.images.end()) {
     Image& image = host.images[name_of(spec.vm())];
     *image.guest.mutable_spec() = spec.vm();

@@ -17,6 +17,7 @@ class ModelHosts {
     std::optional<wire::MigrationReport> outbound;
     std::optional<wire::MigrationReport> inbound;
     bool allowed = false;
+    wire::Orders::Migrate::Precedence precedence = wire::Orders::Migrate::GOES;  // only noted
     bool ignores_stop = false;  // so it is never handed over
   };
 

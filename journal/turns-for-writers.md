@@ -1,0 +1,34 @@
+# Turns for busy guests
+*2027-01-10*
+
+**The problem.** A guest goes whole only if its move outruns its writes. Four guests that each write 45% of a link lost 5 to 5.7 s when they shared one link's worth of uplink, and 0.014 s one at a time.
+On a sound uplink of 1.2 links they lost 0.6 s. A host's own moves [already took turns](../src/core/transport/turns.h), but no host sees another's.
+Guests that outrun their links are split for half of their moves, so one reboot of a switch could freeze a whole rack of them.
+
+**Nothing here is measured yet.** The thresholds are reasoned.
+
+## The design
+**One rule for every link.** A move needs twice what its guest writes, but no more than it would get alone. Moves may share a link while each keeps four fifths of its need. So there is no class of heavy writers: ten guests at 10% are held to it too.
+It decides both whether a move starts, and which of those under way yield.
+
+**The leader learns a rate of writing from the move itself,** once a quarter of the first pass is done. At a sixteenth, a guest at 45% has spoiled under one of the source's samples.
+It keeps the highest report, since the mean falls as slow passes saturate, and stores it with the guest for its next move.
+
+**An uplink is narrow** if its moves together send so little that the rule is broken. Slow hosts look the same, so the turns are also the test: if the total then falls by a quarter, in two trials, the guess is dropped for five minutes.
+
+**Of a switch's guests that must be split, half may be at once.**
+
+| choice | verdict |
+| --- | --- |
+| decide only as moves start | argued: a guest's first move has no rate, and that is most moves |
+| abort the moves that are too many | argued: it throws their copies away, and the cold pages among those stay good |
+| cap their bandwidth | argued: the source would take the low rate for usual, and split its guest |
+| the order's `wait` | argued: it is recorded, so moves would stand still while a cell has no leader, and a held move still fills its link |
+| an order that lapses in 5 s, and sending only in the host's openings | chosen |
+| one split at a time behind a switch | argued: a rack of 40 such hosts could take twenty times as long, and the sum of their risks would be the same |
+| half at a time | chosen: it costs such a rack at most twice the time |
+
+## What it should cost
+- A move that yields still sends for a fifth of the time, for promise 4. So with four moves the one whose turn it is gets 85% of the uplink.
+- Behind slow hosts, the two trials idle part of a rack for about 12 s in every five minutes.
+- A guest that outruns its link many times over may be handed over before a quarter of its first pass, and so before the leader knows of it.

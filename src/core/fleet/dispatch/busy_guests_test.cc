@@ -1,0 +1,110 @@
+// A leader that learns how fast its guests write, and what their links carry
+// (journal/turns-for-writers.md).
+#include <gtest/gtest.h>
+
+#include "core/fleet/testing/rig.h"
+
+namespace ferry::fleet::testing::busy_guests {
+namespace {
+
+using Order = wire::Orders::Migrate;
+
+constexpr uint64_t kLinkPages = 1526;  // in each step, which is 1,000 Mbit/s
+constexpr uint64_t kStepsASecond = 1s / Rig::kStep;
+
+// Four hosts of r0 each send a guest to r1, whose first pass is done and whose handover never
+// comes. The test plays their sources' counts.
+class BusyGuests : public ::testing::Test {
+ protected:
+  void start(double written_share) {
+    rig.hosts.precopies = true;
+    for (auto& [name, host] : rig.hosts.hosts) {
+      host.self.set_link_mbit(1000);
+      host.self.set_rack_uplink_mbit(4000);
+      if (host.self.rack() != "r0") continue;
+      rig.create(name, name, 512);
+      sources.push_back(&host.images.at(name));
+      sources.back()->ignores_stop = true;
+    }
+    rig.submit("hosts: 'r0' mode: hybrid");
+    rig.after_step = [this, written_share] { count(written_share); };
+  }
+
+  void count(double written_share) {
+    const uint64_t sending = std::max<uint64_t>(sources.size() - count_told(Order::YIELDS), 1);
+    const uint64_t pages = std::min(host_pages, uplink_pages / sending);
+    for (ModelHosts::Image* source : sources) {
+      if (!source->outbound || !source->allowed) continue;
+      wire::MigrationReport& report = *source->outbound;
+      report.set_pages_sent(report.pages_sent() +
+                            (source->precedence == Order::YIELDS ? 1 : pages));
+      report.set_written_pages_per_s(
+          static_cast<uint64_t>(written_share * kLinkPages * kStepsASecond));
+    }
+    for (auto& [name, host] : rig.hosts.hosts) {
+      for (auto& [vm, image] : host.images) {
+        if (image.inbound) image.inbound->set_data_pages_arrived(image.inbound->data_pages());
+      }
+    }
+  }
+
+  size_t count_told(Order::Precedence precedence) const {
+    return std::ranges::count(sources, precedence, &ModelHosts::Image::precedence);
+  }
+
+  Rig rig{2, 4, 2048};
+  std::vector<ModelHosts::Image*> sources;
+  uint64_t uplink_pages = 4 * kLinkPages;
+  uint64_t host_pages = kLinkPages;
+};
+
+TEST_F(BusyGuests, TakeTurnsOnceTheirUplinkCarriesLessThanItClaims) {
+  start(0.45);
+  rig.run(15s);
+  EXPECT_EQ(count_told(Order::GOES), 4U);
+  uplink_pages = kLinkPages;
+  rig.run(20s);  // a rate that was measured as it fell is measured again
+  for (int check = 0; check < 10; ++check, rig.run(6s)) EXPECT_EQ(count_told(Order::YIELDS), 3U);
+}
+
+TEST_F(BusyGuests, ANewLeaderGivesTurnsAgain) {
+  uplink_pages = kLinkPages;
+  start(0.45);
+  ASSERT_TRUE(rig.run_until([&] { return count_told(Order::YIELDS) == 3; }, 15s));
+  rig.elect();
+  rig.run(20s);
+  EXPECT_EQ(count_told(Order::YIELDS), 3U);
+}
+
+TEST_F(BusyGuests, StopTakingTurnsIfTheirHostsAreWhatIsSlow) {
+  host_pages = kLinkPages / 4;
+  start(0.45);
+  ASSERT_TRUE(rig.run_until([&] { return count_told(Order::YIELDS) > 0; }, 15s));
+  rig.run(30s);  // for two trials
+  EXPECT_FALSE(rig.run_until([&] { return count_told(Order::YIELDS) > 0; }, 60s));
+}
+
+TEST_F(BusyGuests, CalmOnesNeverTakeTurns) {
+  uplink_pages = kLinkPages;
+  start(0.02);
+  EXPECT_FALSE(rig.run_until([&] { return count_told(Order::GOES) < 4; }, 30s));
+}
+
+TEST_F(BusyGuests, OnlyHalfOfARacksOutrunnersMayBeSplit) {
+  start(2);
+  rig.run(10s);
+  EXPECT_EQ(count_told(Order::AWAITS_SPLIT), 2U);
+}
+
+TEST_F(BusyGuests, TheirRatesAreRecordedWithThem) {
+  start(0.45);
+  rig.run(5s);
+  rig.after_step = [] {};
+  for (ModelHosts::Image* source : std::exchange(sources, {})) source->ignores_stop = false;
+  ASSERT_EQ(rig.finish().state(), api::Job::completed);
+  rig.run(1s);
+  EXPECT_NEAR(record_of(rig.store, "r0h0")->written_bytes_per_s(), 450e6 / 8, 1e6);
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing::busy_guests
