@@ -32,3 +32,10 @@ It keeps the highest report, since the mean falls as slow passes saturate, and s
 - A move that yields still sends for a fifth of the time, for promise 4. So with four moves the one whose turn it is gets 85% of the uplink.
 - Behind slow hosts, the two trials idle part of a rack for about 12 s in every five minutes.
 - A guest that outruns its link many times over may be handed over before a quarter of its first pass, and so before the leader knows of it.
+
+## What the same knowledge allows
+Neither of these is measured yet.
+
+- **A source sends to further destinations** if a calm guest's pre-copy runs at under 60% of the rate of the source's last four moves. Before, that took a move that was five times too slow.
+  Each move counts for at least a third of the link, in case the source itself has slowed. A source that has completed no move has nothing to compare with, and sends one.
+- **An unknown uplink's moves double** until it has first been full, if all jobs are hybrid. Sixteen then take three steps, and not fourteen. The count goes by steady rates, since one move's peak is inflated by bursts. Post-copy keeps the steps of one, since each move too many there stalls a guest.

@@ -106,5 +106,32 @@ TEST_F(BusyGuests, TheirRatesAreRecordedWithThem) {
   EXPECT_NEAR(record_of(rig.store, "r0h0")->written_bytes_per_s(), 450e6 / 8, 1e6);
 }
 
+// Its first guest shows what the source can do. The others' destinations take under half of that.
+TEST(IdleLinks, ASourceSendsToAFurtherDestinationOnlyBesideACalmGuest) {
+  for (const uint64_t written_pages_per_s : {10, 10'000}) {
+    Rig rig(1, 4, 4096);
+    rig.hosts.precopies = true;
+    rig.hosts.pages_per_step = kLinkPages;
+    for (const char* name : {"first", "second", "third"}) rig.create(name, "r0h0", 1024);
+    rig.submit("kind: migrate vm: 'first' mode: hybrid", "first");
+    ASSERT_EQ(rig.finish("first").state(), api::Job::completed);
+
+    for (const char* name : {"r0h1", "r0h2", "r0h3"}) rig.hosts[name].slowdown = 3;
+    int64_t most = 0;
+    rig.after_step = [&] {
+      for (auto& [name, image] : rig.hosts["r0h0"].images) {
+        if (image.outbound) image.outbound->set_written_pages_per_s(written_pages_per_s);
+      }
+      const auto is_halfway = [](const api::Migration& move) {
+        return move.bytes_done() > 0 && move.bytes_done() < 0.8 * move.bytes_total();
+      };
+      most = std::max<int64_t>(most, std::ranges::count_if(rig.cell->migrations(), is_halfway));
+    };
+    rig.submit("hosts: 'r0h0' mode: hybrid");
+    ASSERT_EQ(rig.finish().state(), api::Job::completed);
+    EXPECT_EQ(most, written_pages_per_s == 10 ? 2 : 1);
+  }
+}
+
 }  // namespace
 }  // namespace ferry::fleet::testing::busy_guests

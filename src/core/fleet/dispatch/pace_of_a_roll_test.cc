@@ -123,6 +123,28 @@ TEST(GatheringRoom, NoGuestMovesForRoomThatTheCeilingCouldNotUse) {
   EXPECT_EQ(rig.cell->migrations().size(), 22 * 4U);
 }
 
+// The time until so many moves leave r0 at once, if they ever do.
+Duration time_to_send(int64_t moves, const std::string& mode) {
+  Rig rig(2, 16, 8192, without_look_ahead());
+  rig.hosts.pages_per_step = kPagesPerStep;
+  rig.hosts.precopies = true;
+  for (auto& [name, host] : rig.hosts.hosts) {
+    if (host.self.rack() == "r0") rig.create(name, name, 4096);
+  }
+  const Time began = rig.now;
+  rig.submit("hosts: 'r0' mode: " + mode);
+  const auto is_sending = [](const api::Migration& move) {
+    return move.bytes_done() > 0 && move.ended_at() == 0;
+  };
+  rig.run_until([&] { return std::ranges::count_if(rig.cell->migrations(), is_sending) >= moves; },
+                20s);
+  return rig.now - began;
+}
+
+TEST(UnknownUplinks, PrecopiesFindAWideOneSooner) {
+  EXPECT_LT(time_to_send(16, "hybrid"), time_to_send(16, "postcopy"));
+}
+
 TEST(UnknownUplinks, ARackOfSlowHostsSendsMoreThanTwoMovesAtOnce) {
   Rig rig(2, 6, 8192, without_look_ahead());
   rig.hosts.pages_per_step = kPagesPerStep;

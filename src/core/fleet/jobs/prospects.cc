@@ -179,6 +179,21 @@ double seconds_to_send_again(const Migration& migration) {
   return (migration.progress->figures.bytes_done() + bytes_left(migration)) / shown.rate();
 }
 
+// How much of its source's link a pre-copy takes, if that source has lately shown that it can send
+// far more. Its guest must be calm, since the next move will take some of its rate too.
+double used_share(const Migration& migration) {
+  constexpr double kMostShare = 0.6;
+  constexpr double kLeastShare = 1.0 / 3;  // in case the source is what has become slow
+  constexpr double kCalmWrites = 0.25;     // of its move's rate
+  const double written = migration.progress->written_bytes_per_s;
+  const double rate = std::max(migration.speedometer->rate, migration.speedometer->smooth_rate);
+  if (migration.status->committed || written == 0 || written > kCalmWrites * rate) return 1;
+  const Departures::Sum shown =
+      migration.source->experience->departures.sum([](const Host&) { return true; });
+  if (shown.seconds < kSecondsToShowRate || rate > kMostShare * shown.rate()) return 1;
+  return std::max(rate / shown.rate(), kLeastShare);
+}
+
 Pace pace_of(const Layout& layout, const Migration& migration) {
   return pace_of(layout, migration.source->index_in_plan, migration.destination->index_in_plan,
                  kNone);
@@ -230,6 +245,7 @@ void add_experience(const Model& model, const Migration& migration, Layout::Flow
         to_mbit(progress.written_bytes_per_s > 0 ? progress.written_bytes_per_s
                                                  : *(*migration.vm)->written_bytes_per_s);
   }
+  flow.used_share = used_share(migration);
   const Job* job = model.job_of(migration);
   flow.takes_turns = progress.figures.bytes_done() > 0 && !is_handover_held(model, migration) &&
                      model.now() - progress.progressed_at() < kLongestStand &&

@@ -108,6 +108,15 @@ TEST_F(Writers, AMoveThatYieldsTakesNoTurnToSplit) {
   EXPECT_THAT(give_precedence(layout), ElementsAre(kGoes, kYields));
 }
 
+TEST_F(Writers, ASourceWhoseMoveLeavesItsLinkHalfIdleStartsAnother) {
+  add_flows({20});
+  layout.guests.push_back({.host = layout.flows[0].source, .pages = 1});
+  host(1);
+  EXPECT_EQ(count_starts(), 0U);
+  layout.flows[0].used_share = 0.5;
+  EXPECT_EQ(count_starts(), 1U);
+}
+
 TEST_F(Writers, NoMoveStartsThatWouldCrowdOutAKnownOne) {
   layout.racks[0].uplink_mbit = 1200;
   for (int guest = 0; guest < 2; ++guest) {
