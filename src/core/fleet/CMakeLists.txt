@@ -25,7 +25,7 @@ ferry_library(ferry_fleet
   model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc
   jobs/doubts.cc jobs/canaries.cc
   jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
-  jobs/patience.cc jobs/places.cc jobs/turns.cc jobs/soak.cc jobs/unmovable.cc
+  jobs/patience.cc jobs/places.cc jobs/turns.cc jobs/soak.cc jobs/unmovable.cc jobs/loss_limits.cc
   dispatch/survey.cc dispatch/survey_guests.cc dispatch/survey_bystanders.cc dispatch/look_ahead.cc
   dispatch/move_intents.cc dispatch/dry_run.cc dispatch/dispatch.cc
   model/storage.cc dispatch/readiness.cc
@@ -53,6 +53,7 @@ ferry_test(fleet_test
   dispatch/readiness_test.cc
   jobs/later_passes_test.cc
   planner/precedence_test.cc dispatch/busy_guests_test.cc
+  jobs/loss_limits_test.cc
   observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
   planner/placement_test.cc planner/node_rooms_test.cc
   planner/planner_test.cc planner/full_cells_test.cc

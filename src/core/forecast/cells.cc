@@ -10,6 +10,7 @@
 #include "core/fleet/model/rules.h"
 #include "core/fleet/settings.h"
 #include "wire/census.h"
+#include "wire/features.h"
 
 namespace ferry::forecast {
 namespace {
@@ -97,6 +98,7 @@ void add_host(CellLayout& cell, const api::Host& host, const Inventory& inventor
   report.set_cell(host.cell());
   *report.mutable_labels() = host.labels();
   report.set_incarnation(1);
+  wire::announce_features(report);
   uint32_t mib = host.memory_mib();
   for (const api::Host::Domain& domain : host.unknown_domains()) {
     mib -= std::min(mib, domain.memory_mib());

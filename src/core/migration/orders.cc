@@ -25,6 +25,9 @@ Result<> check_order(const wire::Orders::Migrate& order) {
   if (!is_valid_name(spec.id())) return fail("the migration's id is not valid");
   if (spec.source() == spec.destination()) return fail("source and destination are the same");
   if (!wire::Mode_IsValid(spec.mode())) return fail("the mode is unknown");
+  if ((spec.never_split() || spec.max_lost_ms() > 0) && spec.mode() != wire::HYBRID) {
+    return fail("a limit needs hybrid mode");
+  }
   if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("the migration's description is too long");
   if (order.ticket().size() < kMinTicketBytes || order.ticket().size() > kMaxTicketBytes) {
     return fail("the ticket has the wrong length");

@@ -25,10 +25,14 @@ double Source::bytes_per_s(Time now) {
 }
 
 // The list, the fetches and the Ready take two round trips beside the sending.
-uint64_t Source::bytes_that_fit(Time now) {
-  const Duration to_send = spec().whole_handover_ms() * 1ms - 2 * patience().round_trip();
+uint64_t Source::bytes_sent_within(Duration time, Time now) {
+  const Duration to_send = time - 2 * patience().round_trip();
   if (to_send <= 0ns) return 0;
   return static_cast<uint64_t>(std::max(bytes_per_s(now) * to_seconds(to_send), kLeastBytes));
+}
+
+uint64_t Source::bytes_that_fit(Time now) {
+  return bytes_sent_within(spec().whole_handover_ms() * 1ms, now);
 }
 
 std::optional<PageRanges> Source::residue_if_it_fits(Time now) {

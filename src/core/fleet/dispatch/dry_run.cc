@@ -7,6 +7,7 @@
 #include "core/fleet/dispatch/survey.h"
 #include "core/fleet/jobs/blocked_hosts.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/loss_limits.h"
 #include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/unmovable.h"
 #include "core/fleet/model/compatibility.h"
@@ -18,13 +19,14 @@ namespace ferry::fleet {
 namespace {
 
 // Why a job would not move a guest for which it has a place; empty if it would.
-std::string why_it_would_stay(const Model& model, const Job& job, const Vm& vm) {
+std::string why_it_would_stay(const Model& model, const Job& job, const Vm& vm, uint32_t mbit) {
   if (vm.status->state == api::Vm::unresponsive) {
     return "it is unresponsive, and can't move until it answers";
   }
   const double left_s = window_left_s(model, job);
   if (left_s <= 0) return "the job's window has closed";
-  return left_s <= notice_s(job, vm) ? "its notice would outlast the job's window" : "";
+  if (left_s <= notice_s(job, vm)) return "its notice would outlast the job's window";
+  return why_likely_over_limit(model, vm, job.request(), mbit);
 }
 
 // The guests that would be left without room if a job that fits by itself joined those at work. If
@@ -100,9 +102,9 @@ api::Plan dry_run(const Model& model, const Job& job) {
   }
   std::set<const Vm*> listed;
   for (const auto& [vm, wait] : left) listed.insert(vm);
-  for (const Rehearsal::Move& planned : rehearsal.moves) {
-    const Vm& vm = *survey.guests[planned.guest];
-    const std::string why = why_it_would_stay(model, job, vm);
+  for (int index = 0; index < plan.moves_size(); ++index) {
+    const Vm& vm = *survey.guests[rehearsal.moves[index].guest];
+    const std::string why = why_it_would_stay(model, job, vm, plan.moves(index).mbit());
     if (why.empty() || !listed.insert(&vm).second) continue;
     plan.set_fits(false);
     api::Waiting& waiting = *plan.add_unplaced();

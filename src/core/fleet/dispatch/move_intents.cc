@@ -38,6 +38,10 @@ std::string id_of_move(Model& model, const Vm& vm, const Host& destination) {
 std::string why_against_rules(const Model& model, const Migration& migration) {
   const Treatment& treatment = *(*migration.vm)->treatment;
   if (std::string why = treatment.why_forbidden(); !why.empty()) return why;
+  if (treatment.has_limit() && (migration.spec.never_split() != treatment.policy.never_split() ||
+                                migration.spec.max_lost_ms() != treatment.policy.max_lost_ms())) {
+    return "the policy " + treatment.policy.name() + " has given it another limit";
+  }
   const wire::Report& destination = *migration.destination->report;
   const MigrationIntent& intent = *migration.intent;
   const Job* job = model.job_of(migration);
@@ -106,7 +110,9 @@ void start_move(Model& model, const Job& job, const Vm& vm, const Host& source,
   if (!spec.why_not_hybrid().empty()) spec.set_mode(wire::POSTCOPY);
   spec.set_bandwidth_mbit(vm.treatment->bandwidth_mbit(job.request()));
   spec.set_whole_handover_ms(
-      vm.treatment->whole_handover_ms(job.request()).value_or(model.settings.whole_handover_ms));
+      vm.treatment->whole_handover_ms(job.request(), model.settings.whole_handover_ms));
+  spec.set_never_split(vm.treatment->policy.never_split());
+  spec.set_max_lost_ms(vm.treatment->policy.max_lost_ms());
   spec.set_allows_smaller_pages(vm.treatment->policy.allow_smaller_pages());
   spec.set_job(std::string(job.id));
   forwarders.name_in(spec);

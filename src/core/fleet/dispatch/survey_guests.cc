@@ -7,6 +7,7 @@
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/loss_limits.h"
 #include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/prospects.h"
 #include "core/fleet/jobs/rejected.h"
@@ -61,7 +62,7 @@ std::string Survey::misfit(Index guest, Wait wait) const {
   const Treatment& treatment = *vm.treatment;
   const std::string selector = treatment.host_selector(*vm.spec, request.destination_selector());
   for (const std::string& why :
-       {treatment.why_forbidden(),
+       {treatment.why_forbidden(), why_over_limit(model_, vm),
         why_unmovable(*hosts[entry.host]->report, *vm.spec, treatment.mode(request))}) {
     if (!why.empty()) return why;
   }
@@ -125,7 +126,8 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
   if (treatment.mode(request).value_or(model_.settings.default_mode) == wire::HYBRID) {
     guest.written_mbit = to_mbit(*vm.written_bytes_per_s);
   }
-  if (!why_unmovable(*hosts[host]->report, spec, treatment.mode(request)).empty()) {
+  if (!why_unmovable(*hosts[host]->report, spec, treatment.mode(request)).empty() ||
+      !why_over_limit(model_, vm).empty()) {
     guest.unfit_kinds.resize(kinds_.size());
     std::iota(guest.unfit_kinds.begin(), guest.unfit_kinds.end(), 0);
   }

@@ -1,6 +1,7 @@
 #include "core/fleet/jobs/patience.h"
 
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/jobs/loss_limits.h"
 #include "core/fleet/jobs/prospects.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/views.h"
@@ -96,8 +97,9 @@ bool has_only_fixed_guests(const Model& model, const Job& job) {
   return model.cell->resynced && !waiting.empty() &&
          std::ranges::all_of(job.status->hosts,
                              [](const Host* host) { return host->status->reachable; }) &&
-         std::ranges::all_of(waiting,
-                             [](const Vm* vm) { return !vm->treatment->why_forbidden().empty(); });
+         std::ranges::all_of(waiting, [&](const Vm* vm) {
+           return !vm->treatment->why_forbidden().empty() || !why_over_limit(model, *vm).empty();
+         });
 }
 
 bool awaits_a_move(const Model& model, const Job::Stuck& stuck) {

@@ -51,6 +51,13 @@ Result<> check_rules(const api::Rules& rules) {
     if (auto checked = check_whole_handover(policy.whole_handover_ms()); !checked) {
       return fail(policy.name() + ": " + checked.error());
     }
+    if (Treatment{.policy = policy}.has_limit() && policy.has_mode() &&
+        policy.mode() == api::postcopy) {
+      return fail(policy.name() + ": never_split and max_lost_ms need hybrid mode");
+    }
+    if (policy.never_split() && policy.has_whole_handover_ms() && policy.whole_handover_ms() == 0) {
+      return fail(policy.name() + ": never_split needs a whole_handover_ms above 0");
+    }
   }
   return {};
 }
@@ -98,6 +105,7 @@ std::string Treatment::digest() const {
 }
 
 std::optional<wire::Mode> Treatment::mode(const api::JobRequest& request) const {
+  if (has_limit()) return wire::HYBRID;
   if (!policy.has_mode() && !request.has_mode()) return std::nullopt;
   const api::Mode mode = policy.has_mode() ? policy.mode() : request.mode();
   return mode == api::postcopy ? wire::POSTCOPY : wire::HYBRID;
@@ -107,10 +115,15 @@ uint32_t Treatment::bandwidth_mbit(const api::JobRequest& request) const {
   return policy.bandwidth_mbit() > 0 ? policy.bandwidth_mbit() : request.bandwidth_mbit();
 }
 
-std::optional<uint32_t> Treatment::whole_handover_ms(const api::JobRequest& request) const {
-  if (policy.has_whole_handover_ms()) return policy.whole_handover_ms();
-  return request.has_whole_handover_ms() ? std::optional(request.whole_handover_ms())
-                                         : std::nullopt;
+uint32_t Treatment::whole_handover_ms(const api::JobRequest& request, uint32_t otherwise) const {
+  uint32_t ms = request.has_whole_handover_ms() ? request.whole_handover_ms() : otherwise;
+  const uint32_t most = policy.max_lost_ms();
+  if (policy.has_whole_handover_ms()) {
+    ms = policy.whole_handover_ms();
+  } else if (policy.never_split()) {  // the stop is its only way to move
+    ms = most > 0 ? std::min(most, kMostWholeHandoverMs) : std::max(ms, kDefaultWholeHandoverMs);
+  }
+  return most > 0 ? std::min(ms, most) : ms;
 }
 
 std::string Treatment::host_selector(const wire::VmSpec& guest, const std::string& more) const {

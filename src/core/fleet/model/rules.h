@@ -36,13 +36,15 @@ struct Treatment {
 
   // Why the guest may not be moved at all; empty if it may.
   std::string why_forbidden() const;
+  // Whether its policy limits what a move may cost it.
+  bool has_limit() const { return policy.never_split() || policy.max_lost_ms() > 0; }
   // Differs between two treatments if anything that they say does.
   std::string digest() const;
   // The mode that the policy or the job names, if either does.
   std::optional<wire::Mode> mode(const api::JobRequest& request) const;
   uint32_t bandwidth_mbit(const api::JobRequest& request) const;
-  // The limit that the policy or the job names, if either does.
-  std::optional<uint32_t> whole_handover_ms(const api::JobRequest& request) const;
+  // The limit that the policy or the job names, or else `otherwise`, within the policy's limits.
+  uint32_t whole_handover_ms(const api::JobRequest& request, uint32_t otherwise) const;
   // The selector for the hosts that the guest may be put on. `more` is a job's selector, if any.
   std::string host_selector(const wire::VmSpec& guest, const std::string& more = "") const;
 };
