@@ -169,6 +169,9 @@ WRITERS = {
     "rtt50": 0.3,
 }
 
+# The guests of scenarios/fitted, which write as real programs do.
+FITTED = ("postgres", "postgres-spills", "redis", "memcached", "jvm")
+
 
 def _beside(name, flows, on_s, off_s, **fleet):
     """busy-short-bursts, with other traffic or other links."""
@@ -243,6 +246,10 @@ CASES = {
         *(
             Case(f"writer-{name}", "hybrid", _HYBRID, scenario=f"writers/{name}")
             for name in WRITERS
+        ),
+        *(
+            Case(f"fitted-{name}", "ferry hybrid", _HYBRID, scenario=f"fitted/{name}")
+            for name in FITTED
         ),
         Case("big-guest", f"{_EACH_RELEASE} {_FAST_RIVALS}", _LARGE),
         Case(

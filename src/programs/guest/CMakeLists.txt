@@ -8,6 +8,7 @@ ferry_program(ferry-guest guest_main.cc LINKS ferry_guest)
 ferry_program(ferry-verify verify_main.cc LINKS ferry_guest)
 
 ferry_test(guest_test
-  guest_test.cc program_test.cc sandbox_test.cc testing/test_guest.cc verifier_test.cc LINKS ferry_guest)
+  guest_test.cc page_test.cc program_test.cc sandbox_test.cc testing/test_guest.cc verifier_test.cc
+  LINKS ferry_guest zstd)
 target_compile_definitions(guest_test PRIVATE FERRY_PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 add_dependencies(guest_test ferry-guest ferry-verify)

@@ -59,6 +59,7 @@ Result<Memory> Memory::map(int image_fd, int page_log_fd, uint64_t pages) {
 
 Result<> Memory::fill(const Workload& workload) {
   const BootLayout layout(workload, pages_);
+  const Texture texture = texture_of(workload);
   std::vector<uint64_t> blocks;
   for (uint64_t block = 0; block < count_blocks(pages_); ++block) {
     if (layout.is_filled(block)) blocks.push_back(block);
@@ -75,7 +76,7 @@ Result<> Memory::fill(const Workload& workload) {
       return;
     }
     for (PageIndex index(first); index.value < end; ++index.value) {
-      page(index).write(workload.seed(), index, {.version = 1});
+      page(index).write(texture, index, {.version = 1});
     }
   });
   if (out_of_memory) return fail("there is no memory to fill the image");

@@ -27,6 +27,10 @@ uint64_t steps_per_shift(const Workload& workload) {
 
 }  // namespace
 
+Texture texture_of(const Workload& workload) {
+  return {workload.seed(), workload.repeated_percent(), workload.write_bytes()};
+}
+
 BootLayout::BootLayout(const Workload& workload, uint64_t pages)
     : blocks_(count_blocks(pages)),
       filled_blocks_(blocks_ - share(blocks_, workload.zero_percent())),
@@ -55,10 +59,11 @@ Access Program::next(VcpuState& state) const {
 Write Program::draw_write(Generator& generator) const {
   if (!generator.chance(workload_.write_percent())) return Write::kNone;
   const double zeroing = workload_.zeroing_percent();
-  if (zeroing == 0) return Write::kWhole;
+  const double small = workload_.small_write_percent();
+  if (zeroing == 0 && small == 0) return Write::kWhole;
   const double drawn = generator.fraction() * 100;
   if (drawn < zeroing) return Write::kZeros;
-  return drawn < 2 * zeroing ? Write::kFewBytes : Write::kWhole;
+  return drawn < 2 * zeroing + small ? Write::kFewBytes : Write::kWhole;
 }
 
 uint64_t Program::draw_run(VcpuState& state) const {

@@ -16,6 +16,8 @@ constexpr uint64_t kBlockPages = 64;
 
 constexpr uint64_t count_blocks(uint64_t pages) { return (pages + kBlockPages - 1) / kBlockPages; }
 
+Texture texture_of(const Workload& workload);
+
 // Which pages are written at boot.
 class BootLayout {
  public:

@@ -95,8 +95,10 @@ TEST(Program, EachPageBelongsToOneVcpu) {
 }
 
 TEST(State, RefusesBadWorkloads) {
-  for (const char* json : {"", "[", R"({"sceed": 1})", R"({"pattern": "x"})", R"({"run_pages": 0})",
-                           R"({"skew": "NaN"})", R"({"write_percent": 101})"}) {
+  for (const char* json :
+       {"", "[", R"({"sceed": 1})", R"({"pattern": "x"})", R"({"run_pages": 0})",
+        R"({"skew": "NaN"})", R"({"write_percent": 101})", R"({"write_bytes": 0})",
+        R"({"write_bytes": 1000})", R"({"repeated_percent": 101})"}) {
     EXPECT_FALSE(parse_workload(json)) << json;
   }
 }

@@ -4,6 +4,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace ferry::guest {
 namespace {
@@ -26,12 +27,18 @@ Result<> check_workload(const Workload& workload) {
            Range{"accesses_per_s", rate, rate == 0 ? 0 : 1e-6, 1e9},
            Range{"zero_percent", workload.zero_percent(), 0, 100},
            Range{"zeroing_percent", workload.zeroing_percent(), 0, 100},
+           Range{"repeated_percent", workload.repeated_percent(), 0, 100},
+           Range{"small_write_percent", workload.small_write_percent(), 0, 100},
+           Range{"write_bytes", static_cast<double>(workload.write_bytes()), 64, 4096},
        }) {
     const bool in_range = range.value >= range.least && range.value <= range.most;  // NaN is not
     if (!in_range) {
       return fail(
           fmt::format("workload: {} must be from {} to {}", range.key, range.least, range.most));
     }
+  }
+  if (!std::has_single_bit(workload.write_bytes())) {
+    return fail("workload: write_bytes must be a power of two");
   }
   return {};
 }

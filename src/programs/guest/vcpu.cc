@@ -46,7 +46,7 @@ class Vcpu {
   Vcpu(uint32_t index, State& state, const Memory& memory, const PageTables& page_tables,
        const Record& record)
       : index_(index),
-        seed_(state.workload.seed()),
+        texture_(texture_of(state.workload)),
         clears_pages_(state.workload.zeroing_percent() > 0),
         accessed_bits_(state.workload.accessed_bits()),
         state_(state.vcpus[index]),
@@ -76,7 +76,7 @@ class Vcpu {
     const Access access = program_.next(state_);
     const bool waited = touch(access);
     const Contents found = read(access.page);
-    if (found != kBadContents) write(access, found.after(access.write, state_.steps));
+    if (found != kBadContents) write(access, found);
     memory_.log_access(access.page, accessed_bits_);
     if (access.write != Write::kNone && !page_tables_.kernel_can_track())
       memory_.log_write(access.page);
@@ -133,7 +133,7 @@ class Vcpu {
   // Reads the whole page. Where the workload clears pages, only the digest can tell wrong zeros.
   Contents read(PageIndex index) {
     const Page& page = memory_.page(index);
-    if (page.is_intact(index)) return page.contents();
+    if (page.is_intact(index)) return page.contents(texture_);
     if (page.is_zero() && (clears_pages_ || layout_.version(index) == 0)) return {};
     if (++slot_.bad_pages <= kMaxBadPageEvents) {
       record_.append(
@@ -142,17 +142,20 @@ class Vcpu {
     return kBadContents;
   }
 
-  void write(Access access, Contents contents) {
+  void write(Access access, Contents found) {
+    const Contents contents = found.after(access.write, state_.steps);
     Page& page = memory_.page(access.page);
     if (access.write == Write::kFewBytes) {
       page.write_mark(access.page, contents.mark);
+    } else if (access.write == Write::kWhole && found.version != 0) {
+      page.advance(texture_, access.page, contents.version);
     } else if (access.write != Write::kNone) {
-      page.write(seed_, access.page, contents);
+      page.write(texture_, access.page, contents);
     }
   }
 
   uint32_t index_;
-  uint64_t seed_;
+  Texture texture_;
   bool clears_pages_;
   Workload::AccessedBits accessed_bits_;
   VcpuState& state_;

@@ -25,7 +25,7 @@ using Versions = boost::unordered_flat_map<uint64_t, Contents>;
 class Replay {
  public:
   explicit Replay(const State& target)
-      : seed_(target.workload.seed()),
+      : texture_(texture_of(target.workload)),
         layout_(target.workload, target.pages),
         state_(boot_state(target.workload, target.shape())) {
     std::vector<Versions> by_vcpu(target.vcpus.size());
@@ -52,7 +52,7 @@ class Replay {
     const Contents contents = contents_in(written_, index);
     if (contents == Contents{}) return found.is_zero();
     Page expected;
-    expected.write(seed_, index, contents);
+    expected.write(texture_, index, contents);
     return std::memcmp(&found, &expected, sizeof expected) == 0;
   }
 
@@ -78,7 +78,7 @@ class Replay {
     return versions;
   }
 
-  uint64_t seed_;
+  Texture texture_;
   BootLayout layout_;
   State state_;
   Versions written_;

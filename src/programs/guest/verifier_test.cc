@@ -44,7 +44,7 @@ TEST_F(Verifier, CatchesAStaleReadThatWasLaterOverwritten) {
   guest_.write_page(7, stale);
   sweep();
   Page repaired;
-  repaired.write(0, PageIndex(7), {guest_.read_page(7).version + fresh.version - stale.version});
+  repaired.write({}, PageIndex(7), {guest_.read_page(7).version + fresh.version - stale.version});
   guest_.write_page(7, repaired);
   expect_wrong(R"("bad_pages":0,"first_bad_pages":[],"bad_digests":[0])");
 }
@@ -84,11 +84,27 @@ TEST(VerifierOfClearedPages, CatchesOldDataAndALostSmallWrite) {
   uint64_t marked = cleared;
   while (guest.read_page(marked).mark == 0) marked = (marked + 1) % 130;
   Page old;
-  old.write(0, PageIndex(cleared), {.version = 1});
+  old.write({}, PageIndex(cleared), {.version = 1});
   guest.write_page(cleared, old);
-  old.write(0, PageIndex(marked), {.version = guest.read_page(marked).version});
+  old.write({}, PageIndex(marked), {.version = guest.read_page(marked).version});
   guest.write_page(marked, old);
   EXPECT_THAT(guest.verify().output, HasSubstr(R"("bad_pages":2,)"));
+}
+
+TEST(VerifierOfParts, AgreesWithAGuestThatRewritesThemAndCatchesAStaleOne) {
+  const TestGuest guest(
+      {.pages = 130, .vcpus = 1},
+      R"({"pattern": "sequential", "write_percent": 100, "write_bytes": 1024,)"
+      R"( "repeated_percent": 75, "small_write_percent": 30, "zeroing_percent": 5})");
+  guest.await_steps(1300);
+  guest.ask(Command::kStop);
+  EXPECT_EQ(guest.verify().exit_code, 0);
+
+  Page changed = guest.read_page(9);
+  changed.payload[200] ^= 1;
+  changed.write_mark(PageIndex(9), changed.mark);  // so that only the replay can tell
+  guest.write_page(9, changed);
+  EXPECT_THAT(guest.verify().output, HasSubstr(R"("first_bad_pages":[9])"));
 }
 
 TEST(VerifierOfHoles, CatchesDataWhereThereShouldBeNone) {

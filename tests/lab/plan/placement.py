@@ -13,7 +13,13 @@ _GUEST_MIB, _AGENT_MIB, _CONTROLLER_AND_STORE_MIB = 4, 24, 500
 _QEMU_MIB = 160  # with its translated code, and its client
 _DELAY_LINE_MIB = 80
 # Older versions refuse these keys, so each is left out while it has this default value.
-NEWER_KEYS = {"accessed_bits": "page", "zeroing_percent": 0}
+NEWER_KEYS = {
+    "accessed_bits": "page",
+    "zeroing_percent": 0,
+    "repeated_percent": 0,
+    "small_write_percent": 0,
+    "write_bytes": 4096,
+}
 
 
 @dataclass(frozen=True)

@@ -110,6 +110,9 @@ class Workload:
     accesses_per_s: float = key(number(), 2000)
     zero_percent: float = key(percent, 0)
     zeroing_percent: float = key(percent, 0)
+    repeated_percent: float = key(percent, 0)
+    small_write_percent: float = key(percent, 0)
+    write_bytes: int = key(whole(64, 4096), 4096)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,27 @@
+# Model guests that are fitted to real programs
+*2027-01-10*
+
+**The problem.** The model guest replaced whole pages with random bytes, and the benchmarks' guests wrote slowly. One busy core of a real program changes 11,000 to 292,000 pages in a second, often only in part, and its memory compresses to under a half.
+
+## The programs
+Each server ran once, on one core of a shared Zen 5, with Debian's package descriptions for values. Only pages whose bytes changed were counted. The keys were then fitted by least squares, over gaps of 0.05 to 30 s.
+A cell has the thousands of pages changed in that gap, and the % of their blocks of 256 bytes. The first figures are what the keys give by arithmetic, and the real program's are in brackets.
+
+| [scenario](../scenarios/fitted) | load | 0.25 s | 1 s | 30 s | left by zstd 1, % |
+| --- | --- | --- | --- | --- | --- |
+| postgres | pgbench, 5,000/s | 4.9 (4.9); 57 (60) | 14.4 (11.3); 58 (58) | 159.1 (155.0); 66 (79) | 39 (36) |
+| postgres-spills | 4,500/s, default buffers | 12.3 (10.8); 70 (72) | 36.7 (40.3); 75 (79) | 401.3 (390.5); 80 (84) | 39 (36) |
+| redis | Zipf, half writes, 70,000/s | 16.5 (16.0); 14 (14) | 37.7 (38.0); 19 (18) | 260.9 (211.5); 25 (35) | 34 (32) |
+| memcached | Zipf, a tenth writes, 90,000/s | 14.2 (14.4); 10 (10) | 38.3 (36.2); 12 (11) | 291.8 (276.9); 18 (24) | 34 (32) |
+| jvm | a small service, with G1 | 88.4 (82.3); 79 (85) | 237.5 (292.1); 86 (91) | 423.9 (428.7); 96 (87) | 27 (24) |
+
+The model understates the changed blocks after 30 s by up to 30%, which would flatter a design that sends only those.
+
+## The choices
+- **Phrases, and not a run of zeros,** make a page compressible. LZ4 passes zeros six or seven times as fast as real memory, and phrases about twice as fast.
+- **Writes go round the page,** so its version says which write last covered each byte, and a replay needs no more state.
+- **The version moves to the page's last block** only for a guest that writes parts. Every other guest keeps the bytes of 0.4, so that it can still move during an upgrade.
+
+## What Ferry costs them
+The `fitted-*` benchmarks are not yet measured. With the same patterns and rates but whole pages, 3ba5b251 lost 0.05 to 0.08 s for postgres, 0.4 to 0.7 s for memcached, and 8.5 to 8.9 s for jvm, in two runs each on a busy machine.
+The jvm's vCPU must make 410,000 writes a second. Check that it still does with phrases.
