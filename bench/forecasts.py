@@ -25,7 +25,7 @@ LAB_CASES = [
 ]
 LAB_FIGURES = "job_s moves_per_guest split_s.mean stall_s.mean calm_stall_s.mean".split()
 
-BUSY = {"accesses_per_s": 32000, "rewritten_mib_per_s": 90}
+BUSY = {"accesses_per_s": 32000, "rewritten_mib_per_s": 320}
 FULL = {"sketch": {"host_memory_mib": 1664 * 1024, "empty_percent": 0}}
 WEEKENDS = {
     "as it is": {},
@@ -63,7 +63,7 @@ def _aimed(fault):
 
 
 def inventory_of(plan):
-    """A scenario's fleet, job and faults. Of the figures, only the guests' pace is set."""
+    """A scenario's fleet, job and faults. Of the figures, only the guests' pace and writes are set."""
     fleet, job = plan.scenario.fleet, plan.scenario.job
     paces = [guest.group.workload.accesses_per_s or 1e6 for guest in plan.to_move.values()]
     listed = ("id", "host", "memory_mib", "priority", "anti_affinity")
@@ -78,6 +78,7 @@ def inventory_of(plan):
         "rack_uplink_mbit": fleet.rack_uplink_mbit,
         "aimed_faults": [aimed for fault in plan.scenario.faults for aimed in _aimed(fault)],
         "accesses_per_s": statistics.mean(paces),
+        "rewritten_mib_per_s": 9,  # fitted to the main job, whose guests write little
         "runs": 20,
         "max_hosts_down": job.max_hosts_down or len(plan.topology.hosts),
     } | {key: getattr(job, key) for key in JOB_KEYS}

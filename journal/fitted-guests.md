@@ -25,3 +25,7 @@ The model understates the changed blocks after 30 s by up to 30%, which would fl
 ## What Ferry costs them
 The `fitted-*` benchmarks are not yet measured. With the same patterns and rates but whole pages, 3ba5b251 lost 0.05 to 0.08 s for postgres, 0.4 to 0.7 s for memcached, and 8.5 to 8.9 s for jvm, in two runs each on a busy machine.
 The jvm's vCPU must make 410,000 writes a second. Check that it still does with phrases.
+
+## The forecast's default
+`rewritten_mib_per_s` was 9, fitted to the main job's model guests. Over 30 s, which is about a large guest's first pass, these programs and a build with g++ rewrite 20, 51, 28, 36, 56 and 18 MiB/s on one core. The default is now their median, 32.
+It still errs low for short passes, since a second shows 44 to 1,141 MiB/s, and for a guest with many busy cores. The weekend's forecasts have not been made again with it.

@@ -14,7 +14,7 @@ struct Figures {
   double fault_us = 230;
   double accesses_per_s = 3200;
   double cold_percent = 23;
-  double rewritten_mib_per_s = 9;
+  double rewritten_mib_per_s = 32;
 
   // The defaults, with whatever the inventory overrides.
   static Result<Figures> of(const Inventory& inventory);
