@@ -1,4 +1,4 @@
-ferry_protos(ferry_messages cause.proto census.proto control.proto guest.proto lane.proto link.proto machine.proto numa.proto)
+ferry_protos(ferry_messages cause.proto census.proto control.proto disks.proto guest.proto lane.proto link.proto machine.proto numa.proto)
 ferry_library(ferry_wire
   census.cc cpu.cc domain_names.cc frame.cc guest_state.cc labels.cc machine.cc packet.cc proof.cc reason.cc
   regions.cc repinning.cc seats.cc texts.cc

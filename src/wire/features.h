@@ -15,6 +15,7 @@ enum class Feature {
   kLastResortLeaders,  // a controller passes over one that its hosts could not reach
   kStandIns,           // a controller leaves alone the concerns that another announces for it
   kLossLimits,         // a source keeps a move's `never_split` and `max_lost_ms`
+  kLocalDisks,         // a leader counts the room in pools, and an agent moves local disks
   kEnd,
 };
 static_assert(static_cast<int>(Feature::kEnd) < 64);

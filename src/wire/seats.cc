@@ -83,7 +83,11 @@ NodeShare to_share(const Seat& seat) {
 
 std::string describe(const Seats& seats) {
   std::vector<std::string> all;
-  for (const auto& [node, amounts] : seats) {
+  for (const auto& [node, amounts, pool, disk_mib] : seats) {
+    if (disk_mib > 0) {
+      all.push_back(fmt::format("{} MiB in its pool of local disks", disk_mib));
+      continue;
+    }
     std::vector<std::string> parts;
     if (amounts[kCpus] > 0) {
       parts.push_back(counted(static_cast<double>(amounts[kCpus]), "pinned CPU"));
@@ -112,6 +116,11 @@ int64_t NodeRoom::total(int resource) const {
 }
 
 std::optional<Seats> NodeRoom::find(Seats seats) const {
+  for (const Seat& seat : seats) {
+    if (seat.disk_mib == 0) continue;
+    const auto free = disk_mib.find(seat.pool);
+    if (free == disk_mib.end() || free->second < seat.disk_mib) return std::nullopt;
+  }
   if (nodes.empty() || seats.empty()) return seats;
   for (int resource = 0; resource < kSharedCpus; ++resource) {
     int64_t needed = 0;
@@ -127,7 +136,8 @@ std::optional<Seats> NodeRoom::find(Seats seats) const {
 }
 
 void NodeRoom::take(const Seats& seats, int sign) {
-  for (const auto& [node, amounts] : seats) {
+  for (const auto& [node, amounts, pool, mib] : seats) {
+    if (const auto free = disk_mib.find(pool); free != disk_mib.end()) free->second -= sign * mib;
     for (int resource = 0; resource < kSharedCpus; ++resource) {
       if (node == kAnyNode) taken_anywhere[resource] += sign * amounts[resource];
       if (node < nodes.size()) nodes[node][resource] -= sign * amounts[resource];

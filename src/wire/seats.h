@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,10 +21,13 @@ constexpr int kMostHostNodes = 64;
 enum Resource { kPlainMib, kPoolMib, kGiantPoolMib, kCpus, kSharedCpus, kResources };
 using Amounts = std::array<int64_t, kResources>;
 
-// What a guest takes of one node. Its seats are on different nodes, on every host.
+// What a guest takes of one node. Its seats are on different nodes, on every host. A seat that
+// has `disk_mib` is in a pool of local disks instead, and takes nothing of any node.
 struct Seat {
   uint32_t node = kAnyNode;  // by its place among its host's
   Amounts amounts{};
+  uint64_t pool = 0;  // a hash of its name
+  int64_t disk_mib = 0;
 
   auto operator<=>(const Seat&) const = default;
 };
@@ -34,10 +38,12 @@ NodeShare to_share(const Seat& seat);
 // "4 pinned CPUs and 512 MiB on one NUMA node, and 1024 MiB of huge pages on any"
 std::string describe(const Seats& seats);
 
-// What is free. A host that tells of no nodes is taken to have room.
+// What is free. A host that tells of no nodes is taken to have room on them, but has only the pools
+// that it tells of.
 struct NodeRoom {
   std::vector<Amounts> nodes;
   Amounts taken_anywhere{};
+  std::map<uint64_t, int64_t> disk_mib{};  // by Seat::pool
 
   // The same seats on this host, if they fit. Each keeps its node's place if all can, and otherwise
   // prefers the node with the most memory.

@@ -111,6 +111,7 @@ Result<> Server::obey(const Command& command, Connection& connection) {
       return {};
     case Command::kSample:  // the model keeps its accessed bits all the time
     case Command::kDescribe:
+    case Command::kListDisks:
     case Command::COMMAND_NOT_SET:
       break;
   }
