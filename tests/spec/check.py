@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from mutants import BUGS, CYCLE, VERDICTS
+from mutants import BUGS, CYCLE, DISKS, VERDICTS
 
 
 class Size(NamedTuple):
@@ -25,6 +25,8 @@ class Size(NamedTuple):
         mode = "hybrid" + " with digests" * self.digests if self.hybrid else "postcopy"
         if self.model == VERDICTS:
             return f"the leader's verdicts, faults {self.faults}"
+        if self.model == DISKS:
+            return f"a disk, faults {self.faults}" + ", cycles" * self.cycles
         return f"{mode}, pages {self.pages}, faults {self.faults}" + ", cycles" * self.cycles
 
 
@@ -34,6 +36,7 @@ QUICK = [
     Size(faults=0, hybrid=True, pages=2, cycles=True),
     Size(faults=1, hybrid=True, pages=1, cycles=True, digests=True),
     Size(faults=2, hybrid=False, pages=1, cycles=False, model=VERDICTS),
+    Size(faults=3, hybrid=False, pages=2, cycles=True, model=DISKS),
 ]
 DEEP = [
     Size(faults=1, hybrid=True, pages=2, cycles=True),
@@ -41,6 +44,7 @@ DEEP = [
     Size(faults=2, hybrid=True, pages=1, cycles=False, digests=True),
     Size(faults=4, hybrid=False, pages=2, cycles=True),
     Size(faults=3, hybrid=False, pages=1, cycles=False, model=VERDICTS),
+    Size(faults=5, hybrid=False, pages=2, cycles=True, model=DISKS),
 ]
 MODEL = {path.name: path.read_text() for path in Path(__file__).parent.glob("*.pml")}
 

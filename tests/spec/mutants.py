@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 CYCLE = "non-progress cycle"
 VERDICTS = "verdicts.pml"
+DISKS = "disks.pml"
 
 
 class Bug(NamedTuple):
@@ -388,6 +389,89 @@ BUGS += [
             "&& !listed[m] ->",
             "->",
             "no_false_abort",
+        ),
+    ]
+]
+
+BUGS += [
+    Bug(name, right, wrong, caught_by, faults, model=DISKS)
+    for name, right, wrong, caught_by, faults in [
+        (
+            "a round is noted without a sync",
+            "assign(dst.platter, dst.cache); /* the sync, before the note */",
+            "",
+            "loses_no_confirmed_write",
+            0,
+        ),
+        (
+            "the stop's round is skipped",
+            "!src.runs && is_whole ->",
+            "!src.runs && !in_round ->",
+            "starts_on_its_last_write",
+            0,
+        ),
+        (
+            "a round that was closed before the stop is taken for the last",
+            "is_last = !src.runs && open_bits == 0",
+            "is_last = !src.runs",
+            "starts_on_its_last_write",
+            1,
+        ),
+        (
+            "the last round of a stop that was put off counts for the next",
+            "src.runs = true; forget_the_stop()",
+            "src.runs = true",
+            "starts_on_its_last_write",
+            1,
+        ),
+        (
+            "a round is closed again after a cut, and so forgotten",
+            ":: else -> skip /* it was closed for an earlier channel */",
+            ":: else -> closed_bits = open_bits; open_bits = 0",
+            "starts_on_its_last_write",
+            1,
+        ),
+        (
+            "a guest is stopped before its disk is marked as leaving",
+            "src.runs && src.mark == LEAVING ->",
+            "src.runs ->",
+            "one_copy_is_current",
+            0,
+        ),
+        (
+            "a guest runs before its disk is marked as current",
+            "dst.phase == LOADING && dst.mark == CURRENT ->",
+            "dst.phase == LOADING ->",
+            "loses_no_confirmed_write",
+            0,
+        ),
+        (
+            "a refusal is told before its mark is erased",
+            "dst.mark != CURRENT ->",
+            "true ->",
+            "loses_no_confirmed_write",
+            1,
+        ),
+        (
+            "the source's copy is set aside at the commit",
+            "src.phase == COMPLETED && src.mark == LEAVING",
+            "src.phase == COMMITTED && src.mark == LEAVING",
+            "loses_no_confirmed_write",
+            0,
+        ),
+        (
+            "a source that has rebooted takes its own copy for the true one",
+            "src.phase == ABORTED && src.mark == LEAVING",
+            "(src.phase == ABORTED || src.phase == DEAD) && src.mark == LEAVING",
+            "one_copy_is_current",
+            1,
+        ),
+        (
+            "a destination that has rebooted sets its copy aside, whatever its mark",
+            "dst.mark == ARRIVING && (dst.phase == DEAD",
+            "dst.mark != SET_ASIDE && (dst.phase == DEAD",
+            "loses_no_confirmed_write",
+            1,
         ),
     ]
 ]
