@@ -35,13 +35,14 @@ void Destination::on_channel_closed(Time now) {
       kLeastRedialWait + Duration(jitter_()) % (kMostRedialWait - kLeastRedialWait);
   const bool only_bulk_failed = std::holds_alternative<Agreed>(channel_) && !finder_.unanswered() &&
                                 ((last_failure() == kNoBulkLane && pulls_final_pages()) ||
-                                 (last_failure() == kSilence && puller_.awaits_answers()));
+                                 (last_failure() == kSilence && awaits_bulk()));
   if (only_bulk_failed && ++bulk_failures_ >= kBulkFailuresToLeave) finder_.on_bulk_lost(now);
   channel_ = Down{failed_attempt ? now + wait : now};
   resuming_ = resuming_ || !failed_attempt;
   if (phase() == DestinationPhase::kStarted && !interrupted_at_) interrupted_at_ = now;
   installed_at_.reset();
   early_lanes_.reset();
+  if (disks_) disks_->on_channel_closed();
   pinger_.restart();
 }
 
@@ -152,6 +153,7 @@ void Destination::say_hello(uint32_t lane, wire::Hello origin, Time now) {
   hello.set_pages(image_pages());
   hello.set_lane(lane);
   hello.set_lanes(lanes_);
+  hello.set_takes_disks(disks_.has_value());
   if (lane != kUrgentLane) return;
 
   hello.set_fallback(path().fallback);
@@ -203,6 +205,9 @@ Result<> Destination::on_welcome(const wire::LaneMessage& message, Time now) {
   const std::string& proofs = welcome.earlier_proofs();
   if (proofs.size() > kMaxEarlierProofBytes) return fail("too many proofs");
   if (phase() == DestinationPhase::kPrepared) record_.earlier_proofs.assign(proofs);
+  if (disks_ && !welcome.sends_disks()) {
+    refuse(because(wire::HOSTS_DISAGREE, "the source's agent can't send local disks"));
+  }
   const uint64_t bytes = dialing->bytes + wire_bytes(message) + (map_ ? map_->bytes : 0);
   const bool copies_on = dialing->asked_for_copy && welcome.serves_first_copy();
   if (dialing->asked_for_copy && !copies_on) puller_.abandon_fetches();
@@ -299,6 +304,7 @@ Time Destination::deadline() const {
     if (time > advanced_at_ && !ended()) first = std::min(first, time);
   };
   consider(pinger_.deadline());
+  if (disks_) consider(disks_->deadline());
   consider(finder_.deadline(advanced_at_));
   if (const auto* down = std::get_if<Down>(&channel_)) consider(down->dial_at);
   if (const auto* dialing = std::get_if<Dialing>(&channel_)) consider(dialing->give_up_at);

@@ -62,7 +62,7 @@ void Destination::on_lane_failed(LaneId lane, std::string_view reason, Time now)
 Pinger::Awaited Destination::awaited(Time now) const {
   const auto* agreed = std::get_if<Agreed>(&channel_);
   if (puller_.pages_in_flight(kUrgentLane) > 0) return Pinger::Awaited::kFault;
-  if (puller_.awaits_answers()) return Pinger::Awaited::kBulk;
+  if (awaits_bulk()) return Pinger::Awaited::kBulk;
   // Promise 4: after the whole of an overworked host's patience, a handshake would come too late.
   if (patience().is_only_overworked(now) && misses_heartbeats(now)) {
     return Pinger::Awaited::kMessage;
@@ -70,6 +70,7 @@ Pinger::Awaited Destination::awaited(Time now) const {
   // Before the source says to proceed, it may be waiting for its turn, and owes us nothing.
   const bool owed =
       agreed == nullptr || map_ || !has_all_lanes() || !pinger_.proved() ||
+      (disks_ && disks_->awaits_storage()) ||
       (phase() == DestinationPhase::kPrepared ? agreed->said_ready && !loading()
                                               : phase() != DestinationPhase::kStarted);
   return owed ? Pinger::Awaited::kMessage : Pinger::Awaited::kNothing;
@@ -156,6 +157,7 @@ std::string Destination::obstacle(Time now) const {
                ? "small packets cross the path and large ones vanish, which suggests a wrong MTU"
                : "the main network is down, and no move may start over the fallback network";
   }
+  if (disks_ && disks_->awaits_storage()) return "the destination's pool of disks is slow or hung";
   if (finder_.stalls(now)) return "connections to the source open, and then nothing comes back";
   if (has_lane(kUrgentLane) && !finder_.unanswered() && last_failure().empty()) {
     return puller_.window().is_rationed()

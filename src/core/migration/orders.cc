@@ -3,6 +3,7 @@
 #include "base/ids.h"
 #include "core/migration/record.h"
 #include "wire/domain_names.h"
+#include "wire/disks.h"
 #include "wire/regions.h"
 #include "wire/vm.h"
 
@@ -17,6 +18,10 @@ Result<> check_spec(const wire::VmSpec& spec) {
   if (spec.pages() == 0 || spec.pages() > kMaxImagePages) return fail("its size is out of range");
   if (spec.vcpus() == 0 || spec.vcpus() > kMaxVcpus) return fail("its vCPUs are out of range");
   if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("its description is too long");
+  if (spec.has_disks()) {
+    if (spec.has_machine()) return fail("a real VM can't have local disks yet");
+    if (Result<> valid = wire::check_disks(spec.disks()); !valid) return valid;
+  }
   return wire::check_regions(spec);
 }
 

@@ -53,6 +53,7 @@ class Side {
   virtual void on_verdict(const wire::Orders::Verdict& verdict) = 0;
   virtual void on_guest_answer(const GuestAnswer& answer) = 0;
   virtual void on_guest_died() = 0;
+  virtual void on_disk_job(DiskJob job, Time now) = 0;
 
   Effects poll(Time now);
   // When poll() is next needed, if nothing else happens.

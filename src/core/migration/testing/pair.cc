@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "wire/disks.h"
 
 namespace ferry::migration::testing {
 namespace {
@@ -80,6 +81,7 @@ Pair::Pair(const wire::Orders::Migrate& order, uint32_t bulk_lanes, bool is_rese
       held_(copied_),
       provisional_(copied_),
       mapped_(truth_.size()) {
+  if (order.spec().vm().has_disks()) disk.emplace(wire::blocks_of(order.spec().vm().disks()));
   Source::offer(source_record, order);
   Destination::prepare(destination_record, order, kReceiver, std::string(wire::kProofBytes, 's'));
   build(SOURCE);
@@ -88,6 +90,7 @@ Pair::Pair(const wire::Orders::Migrate& order, uint32_t bulk_lanes, bool is_rese
 }
 
 void Pair::build(wire::Role role) {
+  std::erase_if(disk_jobs_, [&](const auto& job) { return job.first == role; });
   if (role == SOURCE) {
     asked_of_source_.clear();
     source.emplace(source_record, view(copied_), memory_, Settings{}, now).allow_handover();
@@ -128,6 +131,7 @@ void Pair::poll() {
     if (std::exchange(is_queried_, false) && destination) {
       destination->on_guest_answer({GuestRequest::kQuery, waiting_guest_says});
     }
+    again |= finish_a_disk_job();
     if (!guests_answer) continue;
     for (const GuestRequest request : std::exchange(asked_of_source_, {})) {
       if (source) source->on_guest_answer({request, guests_say, state});
@@ -136,6 +140,21 @@ void Pair::poll() {
       if (destination) destination->on_guest_answer({request, guests_say});
     }
   }
+}
+
+bool Pair::finish_a_disk_job() {
+  const auto due = std::ranges::find_if(
+      disk_jobs_, [&](const auto& job) { return !disks_delay(job.first, job.second); });
+  if (due == disk_jobs_.end()) return false;
+  const wire::Role role = due->first;
+  DiskJob job = std::move(due->second);
+  disk_jobs_.erase(due);
+  disk->carry_out(role, job, !runs_on_source);
+  if (role == SOURCE && source)
+    source->on_disk_job(std::move(job), now);
+  else if (role == DESTINATION && destination)
+    destination->on_disk_job(std::move(job), now);
+  return true;
 }
 
 void Pair::carry_out(wire::Role role, Effect& effect) {
@@ -169,6 +188,7 @@ void Pair::carry_out(wire::Role role, Effect& effect) {
     for (const PageRange& range : wanted.pages) map(range);
   };
   std::visit(Overloaded{ask, note, end, orphan, map_pages, [&](Send& send) { post(role, send); },
+                        [&](DiskJob& job) { disk_jobs_.emplace_back(role, std::move(job)); },
                         [&](Dial& dial) { dials_.push_back(dial.lane); },
                         [&](ShowAllPages&) { map(mapped_.all()); },
                         [&](ReleaseMemory&) { map(mapped_.all()); }, [](auto&) {}},
@@ -181,6 +201,9 @@ void Pair::post(wire::Role role, Send& send) {
     for (uint64_t page = range.begin; page < range.end; ++page) {
       packet.pages.push_back(memory_.pages.at(page));
     }
+  }
+  for (size_t block = 0; send.blocks && block < send.blocks->size(); ++block) {
+    packet.pages.push_back(static_cast<uint8_t>((*send.blocks)[block].bytes[0]));
   }
   FERRY_CHECK(packet.pages.size() <= wire::kMaxBulkFramePages);
   if (!loses(packet)) packets.push_back(std::move(packet));
@@ -211,6 +234,13 @@ void Pair::receive(LaneId lane, wire::Role to, std::string_view bytes) {
     side->on_bad_frame(lane, "a bad frame", now);
   } else if (to == SOURCE) {
     source->on_frame(lane, *frame, now);
+  } else if (frame->message.pages().has_disk()) {
+    const auto blocks =
+        std::make_shared<std::vector<DiskBlock>>(frame->payload.size() / kPageBytes);
+    for (size_t block = 0; block < blocks->size(); ++block) {
+      (*blocks)[block].bytes[0] = frame->payload[block * kPageBytes];
+    }
+    std::ignore = destination->on_frame(lane, *frame, now, blocks);
   } else if (const std::optional<Install> claimed = destination->on_frame(lane, *frame, now)) {
     install(*claimed, frame->payload);
   }

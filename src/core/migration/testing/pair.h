@@ -7,6 +7,7 @@
 
 #include "core/migration/destination.h"
 #include "core/migration/source.h"
+#include "core/migration/testing/model_disk.h"
 
 namespace ferry::migration::testing {
 
@@ -105,6 +106,11 @@ class Pair {
   bool installs_fail = false;
   std::string state = "state";  // what the guest says when it stops
   std::string loaded_state;
+  // For a guest with local disks. Their jobs end at once, but for those that `disks_delay` wants.
+  std::optional<ModelDisk> disk;
+  std::function<bool(wire::Role, const DiskJob&)> disks_delay = [](wire::Role, const DiskJob&) {
+    return false;
+  };
   Time now{1000s};
 
   std::optional<wire::Outcome> source_outcome;
@@ -121,6 +127,7 @@ class Pair {
   void build(wire::Role role);
   void carry_out(wire::Role role, Effect& effect);
   void post(wire::Role role, Send& send);
+  bool finish_a_disk_job();
   void greet(LaneId lane, const wire::Frame& frame);
   void install(const Install& install, std::span<const std::byte> payload);
   void map(PageRange range);
@@ -140,6 +147,7 @@ class Pair {
   std::set<LaneId> greeted_;
   std::set<LaneId> closed_;  // by the death of an agent, or a refusal
   std::vector<LaneId> dials_;
+  std::deque<std::pair<wire::Role, DiskJob>> disk_jobs_;
   bool is_queried_ = false;
   std::vector<GuestRequest> asked_of_source_;
   std::vector<GuestRequest> asked_of_destination_;

@@ -1,0 +1,246 @@
+#include "core/migration/disk_sender.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/frame.h"
+
+namespace ferry::migration {
+namespace {
+
+using Kind = DiskJob::Kind;
+
+constexpr size_t kMostFetches = 128;
+constexpr size_t kMostReads = 64;
+constexpr size_t kRangesToListAhead = 1024;
+constexpr uint64_t kFewBlocks = 256 * kKiB / kPageBytes;
+constexpr uint32_t kMostFutileRounds = 5;
+constexpr uint32_t kMostLongStops = 3;
+// Between short rounds, each of which costs the destination a sync.
+constexpr Duration kRest = 20ms;
+
+bool rise_within(const PageRanges& ranges, PageRange bounds) {
+  for (const PageRange& range : ranges) {
+    if (range.empty() || range.begin < bounds.begin || range.end > bounds.end) return false;
+    bounds.begin = range.end;
+  }
+  return true;
+}
+
+PageRanges all_but(const PageRanges& ranges, PageRange bounds) {
+  PageRanges rest;
+  for (const PageRange& range : ranges) {
+    append_range(rest, {bounds.begin, range.begin});
+    bounds.begin = range.end;
+  }
+  append_range(rest, bounds);
+  return rest;
+}
+
+}  // namespace
+
+Result<> DiskSender::on_synced(const wire::DiskPosition& position, Time now) {
+  if (next_ || position.from() >= blocks_) return fail("a position in the disks out of turn");
+  if (round_) {
+    if (position.round() != round_->number + 1 || position.from() != 0 ||
+        round_->sent_to < blocks_ || !reads_.empty()) {
+      return fail("a round is synced that was not all sent");
+    }
+    is_whole_ = round_->is_last;
+    judge_round(now);
+    round_.reset();
+  }
+  next_ = position;
+  return {};
+}
+
+// For example, rounds of 900, 200, 60 and 55 MiB at 500 MiB/s are short from the last on: it took
+// 0.11 s, and another would gain nothing.
+void DiskSender::judge_round(Time now) {
+  const uint64_t blocks = round_->data_blocks;
+  const Duration took = now - round_->began_at;
+  const bool has_shrunk = blocks < least_round_blocks_ / 5 * 4;
+  const bool is_quick = took <= longest_short_round_;
+  is_short_ = blocks <= kFewBlocks || (is_quick && !has_shrunk);
+  has_converged_ |= is_short_;
+  if (is_short_) rest_until_ = now + kRest;
+  if (is_short_ || round_->is_hindered) {
+    futile_rounds_ = 0;
+    least_round_blocks_ = is_short_ ? blocks : UINT64_MAX;
+  } else if (has_shrunk) {
+    futile_rounds_ = 0;
+    least_round_blocks_ = blocks;
+  } else if (++futile_rounds_ == kMostFutileRounds) {
+    failure_ = because(wire::GUEST_UNMOVABLE,
+                       fmt::format("it writes to its local disks as fast as they are copied: a "
+                                   "round still has {} MiB, and takes {:.1f} s",
+                                   blocks * kPageBytes / kMiB, to_seconds(took)));
+  } else if (has_converged_ && futile_rounds_ == 1) {
+    least_round_blocks_ = blocks;  // a burst after short rounds is to be measured against itself
+  }
+}
+
+Result<> DiskSender::on_fetch(uint32_t lane, const wire::Fetch& fetch, Time now) {
+  if (fetch.disk_blocks() > wire::kMaxBulkFramePages) return fail("an oversized fetch");
+  if (fetches_.size() >= kMostFetches) return fail("too many fetches at once");
+  fetches_.push_back({lane, now, fetch.id(), fetch.disk_round(), fetch.disk_blocks()});
+  return {};
+}
+
+void DiskSender::on_channel_closed() {
+  next_.reset();
+  round_.reset();
+  listing_.reset();
+  fetches_.clear();
+  reads_.clear();
+  rest_until_.reset();
+  work_.answers.clear();
+  is_whole_ = is_short_ = false;
+  least_round_blocks_ = UINT64_MAX;
+}
+
+void DiskSender::on_stop_ended() {
+  is_stopped_ = is_whole_ = false;
+  if (round_) round_->is_last = false;
+  if (listing_) listing_->is_in_stop = false;
+}
+
+void DiskSender::on_stop_too_long() {
+  if (++long_stops_ < kMostLongStops) return;
+  failure_ = {wire::DESTINATION_SLOW, "the last round of its local disks was late in every stop"};
+}
+
+void DiskSender::on_job(DiskJob job) {
+  if (job.kind == Kind::kRead) --unfinished_reads_;
+  if (job.kind == Kind::kList && (!listing_ || listing_->job != job.id)) return;
+  if (!job.failure.empty()) {
+    if (failure_.empty()) {
+      failure_ = because(job.kind == Kind::kList ? wire::WRITES_UNTRACKED : wire::SOURCE_FAILED,
+                         job.failure);
+    }
+    return;
+  }
+  is_open_ |= job.kind == Kind::kOpen;
+  is_marked_ |= job.kind == Kind::kMark;
+  if (job.kind == Kind::kList) take_list(job);
+  if (auto read = reads_.extract(job.id)) finish(std::move(read.mapped()), job);
+}
+
+// The list comes from the guest, which may say anything.
+void DiskSender::take_list(const DiskJob& job) {
+  const bool is_in_stop = listing_->is_in_stop;
+  listing_.reset();
+  if (job.to <= round_->listed_to || job.to > blocks_ ||
+      !rise_within(job.data, {round_->listed_to, job.to})) {
+    failure_ = because(wire::WRITES_UNTRACKED, "its list of written blocks is malformed");
+    return;
+  }
+  round_->listed.insert(round_->listed.end(), job.data.begin(), job.data.end());
+  round_->listed_to = job.to;
+  round_->is_last |= job.is_last && is_in_stop;
+}
+
+DiskJob& DiskSender::add_job(Kind kind) {
+  return work_.jobs.emplace_back(DiskJob{.kind = kind, .id = ++jobs_});
+}
+
+DiskSender::Work DiskSender::poll(const Conditions& conditions, Time now) {
+  longest_short_round_ = conditions.longest_short_round;
+  if (rest_until_ && (now >= *rest_until_ || is_stopped_)) rest_until_.reset();
+  if (failure_.empty() && conditions.may_go_on) {
+    if (!std::exchange(is_opening_, true)) add_job(Kind::kOpen);
+    if (has_converged_ && !std::exchange(is_marking_, true)) {
+      add_job(Kind::kMark).mark = wire::DiskMark::LEAVING;
+    }
+    if (next_ && is_open_ && !is_whole_ && !rest_until_ &&
+        (conditions.may_begin || next_->round() > 0 || next_->from() > 0)) {
+      begin_round(now);
+    }
+  }
+  if (failure_.empty()) {
+    serve_fetches();
+    ask_for_list();
+  }
+  if (round_) round_->is_hindered |= conditions.is_hindered;
+  return std::exchange(work_, {});
+}
+
+Time DiskSender::deadline() const { return rest_until_.value_or(Time::max()); }
+
+// The announcement does not wait for the list, so that in a stop the fetches are there by then.
+void DiskSender::begin_round(Time now) {
+  round_ = Round{.number = next_->round(),
+                 .sent_to = next_->from(),
+                 .listed_to = next_->from(),
+                 .began_at = now,
+                 .is_hindered = next_->from() > 0};
+  next_.reset();
+  work_.round_to_announce = round_->number;
+}
+
+void DiskSender::ask_for_list() {
+  if (!round_ || listing_ || round_->listed_to == blocks_ ||
+      round_->listed.size() >= kRangesToListAhead) {
+    return;
+  }
+  DiskJob& job = add_job(Kind::kList);
+  job.at.set_round(round_->number);
+  job.at.set_from(round_->listed_to);
+  listing_ = Listing{job.id, is_stopped_};
+}
+
+DiskSender::Answer DiskSender::answer_to(const Asked& asked) {
+  Answer answer{.lane = asked.lane, .asked_at = asked.at};
+  answer.pages.set_fetch(asked.id);
+  answer.pages.mutable_disk()->set_round(asked.round);
+  return answer;
+}
+
+void DiskSender::serve_fetches() {
+  for (; !fetches_.empty(); fetches_.pop_front()) {
+    const Asked& asked = fetches_.front();
+    Answer answer = answer_to(asked);
+    if (!round_ || round_->number != asked.round || round_->sent_to == blocks_) {
+      work_.answers.push_back(std::move(answer));
+      continue;
+    }
+    Round& round = *round_;
+    if (round.sent_to == round.listed_to || unfinished_reads_ >= kMostReads) return;
+    PageRanges taken;
+    for (uint64_t left = asked.blocks; left > 0 && !round.listed.empty();) {
+      PageRange& first = round.listed.front();
+      const uint64_t count = std::min(left, first.size());
+      append_range(taken, {first.begin, first.begin + count});
+      first.begin += count;
+      left -= count;
+      if (first.empty()) round.listed.pop_front();
+    }
+    answer.pages.mutable_disk()->set_from(round.sent_to);
+    round.sent_to = round.listed.empty() ? round.listed_to : round.listed.front().begin;
+    answer.pages.mutable_disk()->set_to(round.sent_to);
+    if (taken.empty()) {
+      finish(std::move(answer), DiskJob());
+      continue;
+    }
+    DiskJob& job = add_job(Kind::kRead);
+    job.data = std::move(taken);
+    reads_.emplace(job.id, std::move(answer));
+    ++unfinished_reads_;
+  }
+}
+
+// Round 0 clears all that is not data, so it does not matter what the destination had there.
+void DiskSender::finish(Answer answer, const DiskJob& read) {
+  wire::DiskSpan& span = *answer.pages.mutable_disk();
+  const PageRanges zeros =
+      span.round() == 0 ? all_but(read.data, {span.from(), span.to()}) : read.zeros;
+  encode_ranges(read.data, *span.mutable_data());
+  encode_ranges(zeros, *span.mutable_zeros());
+  answer.blocks = read.bytes;
+  round_->data_blocks += count_pages(read.data);
+  work_.answers.push_back(std::move(answer));
+}
+
+}  // namespace ferry::migration

@@ -1,0 +1,42 @@
+// The source's local disks: carrying out what DiskSender decides, on the migration's channel.
+#include "core/migration/source.h"
+
+namespace ferry::migration {
+
+void Source::on_disk_job(DiskJob job, Time /*now*/) {
+  job.failure = printable(job.failure);
+  if (disks_) disks_->on_job(std::move(job));
+}
+
+Result<> Source::on_disk_fetch(uint32_t lane, const wire::Fetch& fetch, Time now) {
+  if (!disks_ || lane == kUrgentLane) return fail("a fetch of disks out of turn");
+  if (held_[1].size() >= kMostHeld) return fail("too many fetches at once");
+  return disks_->on_fetch(lane, fetch, now);
+}
+
+// After the commit no round begins, but fetches that the last one left over are still answered.
+void Source::copy_disks(Time now) {
+  if (!disks_) return;
+  // A short round should fit into a stop with time to spare.
+  DiskSender::Work work =
+      disks_->poll({.may_begin = allowed_ && !told_to_wait_,
+                    .may_go_on = !committed() && lanes_are_up() && may_hand_over(),
+                    .is_hindered = is_congested(now),
+                    .longest_short_round = patience().proof_limit(now) * 3 / 5},
+                   now);
+  for (DiskJob& job : work.jobs) emit(std::move(job));
+  if (work.round_to_announce) {
+    pacer_.forget_round();  // the link was idle, and not slow
+    send(kUrgentLane, now).message.set_disk_round(*work.round_to_announce);
+  }
+  for (DiskSender::Answer& answer : work.answers) {
+    if (!std::exchange(pacing_, true)) pacer_.start(now);
+    held_[1].push_back({.lane = answer.lane,
+                        .asked_at = answer.asked_at,
+                        .pages = std::move(answer.pages),
+                        .blocks = std::move(answer.blocks)});
+  }
+  if (!disks_->failure().empty()) abort(disks_->failure());
+}
+
+}  // namespace ferry::migration
