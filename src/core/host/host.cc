@@ -23,7 +23,9 @@ Host::Host(Machine& machine, State state, const std::vector<wire::Outcome>& save
     : machine_(machine),
       state_(std::move(state)),
       outcomes_(machine, saved_outcomes),
-      switchboard_(state_.report().incarnation()) {}
+      switchboard_(state_.report().incarnation()) {
+  for (const wire::Outcome& outcome : saved_outcomes) disk_copies_.note_outcome(outcome);
+}
 
 // A leader takes a report that echoes its orders for the truth as of those orders.
 void Host::on_leaders_orders(const wire::Orders& orders) {
@@ -53,6 +55,9 @@ void Host::obey(const wire::Orders& orders) {
     state_.set_service(orders.service(), orders.closed_at());
   }
   for (const auto& order : orders.remove()) remove(order);
+  for (const auto& order : orders.settle_disks()) {
+    if (const Result<> taken = disk_copies_.settle(order); !taken) refuse_order(taken.error());
+  }
   for (const auto& order : orders.create()) create(order);
   for (const auto& order : orders.verify()) verify(order);
   for (const auto& order : orders.migrate()) migrate(order, orders.leaders_date());
@@ -74,6 +79,7 @@ void Host::refuse_order(const std::string& reason) {
 void Host::add_outcome(const wire::Outcome& outcome) {
   outcomes_.add(outcome);
   past_.note_outcome(outcome);
+  disk_copies_.note_outcome(outcome);
   report_soon();
 }
 
@@ -84,7 +90,7 @@ void Host::recall(const wire::Outcome& outcome) {
 // Migrations count as well as guests: a source needs to hear our refusal to resume its guest.
 bool Host::is_empty() const {
   return guests_.empty() && migrations_.empty() && !machine_.has_dying_guests() &&
-         wire::is_clear(census_taker_.census());
+         wire::is_clear(census_taker_.census()) && !disk_copies_.has_doubts();
 }
 
 void Host::say_safe_if_empty() {
@@ -122,6 +128,7 @@ wire::Report Host::report() {
   for (const auto& [id, outcome] : outcomes_.unacknowledged()) *report.add_outcomes() = outcome;
   past_.note_guests(guests_, report.incarnation());
   past_.add_to(report);
+  disk_copies_.add_to(report);
   wire::announce_features(report);
   note_shared_cpus();
   add_nodes(report);
@@ -155,6 +162,7 @@ void Host::tick() {
   for (auto entry = guests_.begin(); entry != guests_.end();) {
     supervise(GuestPtr((entry++)->second));
   }
+  disk_copies_.tick();
   for (const auto& [id, migration] : migrations_) {
     if (migration->handover_window().has_closed(machine_.now())) migration->hold_handover(true);
   }

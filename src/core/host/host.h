@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "core/host/census_taker.h"
+#include "core/host/disk_copies.h"
 #include "core/host/offered_domains.h"
 #include "core/host/outcomes.h"
 #include "core/host/past.h"
@@ -115,6 +116,7 @@ class Host {
   std::map<MigrationId, MigrationPtr> migrations_;
   std::set<std::string> verifications_;  // the ids of those in progress
   CensusTaker census_taker_{machine_, guests_, [this] { report_soon(); }};
+  DiskCopies disk_copies_{machine_, guests_};
   bool is_confirming_emptiness_ = false;
   bool has_reported_writing_ = false;
   std::atomic<bool> report_due_ = false;

@@ -106,6 +106,7 @@ void Host::begin_outbound(Guest& guest) {
 }
 
 void Host::apply_verdict(const wire::Orders::Verdict& verdict) {
+  if (!verdict.proof().empty()) disk_copies_.note_proof(verdict.proof());
   for (const auto& [key, guest] : guests_) {
     if (guest->stage() == Stage::kKept &&
         wire::opens(verdict.proof(), guest->outbound_record().lock.view())) {

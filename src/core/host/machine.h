@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "core/host/guest.h"
+#include "wire/disks.h"
 
 namespace ferry::host {
 
@@ -51,6 +52,10 @@ class Machine {
   // it, which can be minutes after its guest is gone. Zero if freeing takes no time.
   virtual uint64_t pages_held() const { return 0; }
   virtual Nodes read_nodes() const { return {}; }
+  // Neither waits for a disk. A mark is replaced later, or not at all, and only if it is still
+  // `old`.
+  virtual wire::PoolsView view_pools() const { return {}; }
+  virtual void replace_mark(const wire::DiskMark& /*old*/, wire::DiskMark::State /*state*/) {}
   virtual std::string why_no_model_guests() const { return ""; }
   // Whether domains may run here, even if the host is not set up for real VMs.
   virtual bool may_have_other_vms() const { return false; }

@@ -1,0 +1,101 @@
+#include "core/host/disk_copies.h"
+
+#include <algorithm>
+
+#include "wire/proof.h"
+
+namespace ferry::host {
+namespace {
+
+Guest::Key key_of(const wire::DiskMark& mark) {
+  return {VmId(mark.vm()), Generation(mark.generation())};
+}
+
+}  // namespace
+
+const Guest* DiskCopies::guest_of(const Mark& mark) const {
+  const auto found = guests_.find(key_of(mark));
+  return found == guests_.end() ? nullptr : found->second.get();
+}
+
+wire::DiskMark::State DiskCopies::due_state(const Mark& mark) const {
+  const Guest* guest = guest_of(mark);
+  if (mark.state() == Mark::SET_ASIDE || (guest && guest->stage() == Guest::Stage::kFound)) {
+    return mark.state();
+  }
+  if (mark.state() == Mark::ARRIVING) {
+    return guest && guest->arrived_by() == mark.arrived_by() ? Mark::ARRIVING : Mark::SET_ASIDE;
+  }
+  if (guest) {
+    // Its records outlast an agent, and show that it was given back or never left.
+    const bool has_stayed = !guest->outbound() && !guest->is_handed_over();
+    return has_stayed ? Mark::CURRENT : mark.state();
+  }
+  if (const auto order = ordered_.find(key_of(mark)); order != ordered_.end()) return order->second;
+  const auto known = after_move_.find(mark.leaving_by());
+  return known == after_move_.end() ? mark.state() : known->second;
+}
+
+void DiskCopies::tick() {
+  const wire::PoolsView view = machine_.view_pools();
+  for (const Mark& mark : view.marks) {
+    const Mark::State due = due_state(mark);
+    if (due != mark.state()) machine_.replace_mark(mark, due);
+  }
+  if (!view.has_looked) return;
+  std::erase_if(after_move_, [&](const auto& known) {
+    return std::ranges::count(view.marks, known.first, &Mark::leaving_by) == 0;
+  });
+  std::erase_if(ordered_, [&](const auto& order) {
+    return std::ranges::none_of(view.marks, [&](const Mark& mark) {
+      return key_of(mark) == order.first && wire::may_be_true(mark) && mark.state() != order.second;
+    });
+  });
+}
+
+// A source completes only on the proof. But if its guest has run here since the commit, both
+// copies may have writes that the other lacks.
+void DiskCopies::note_outcome(const wire::Outcome& outcome) {
+  if (outcome.role() != wire::SOURCE || !outcome.migration().vm().has_disks()) return;
+  if (outcome.result() == wire::Outcome::COMPLETED && outcome.cause() != wire::RAN_AFTER_COMMIT) {
+    after_move_[outcome.id()] = Mark::SET_ASIDE;
+  } else if (outcome.result() == wire::Outcome::ABORTED ||
+             outcome.cause() == wire::DIED_BEFORE_COMMIT) {
+    after_move_[outcome.id()] = Mark::CURRENT;
+  }
+}
+
+void DiskCopies::note_proof(const std::string& proof) {
+  for (const wire::PoolsView view = machine_.view_pools(); const Mark& mark : view.marks) {
+    if (mark.state() == Mark::LEAVING && wire::opens(proof, mark.lock())) {
+      after_move_[mark.leaving_by()] = Mark::SET_ASIDE;
+    }
+  }
+}
+
+void DiskCopies::note_deletion(const Guest::Key& key) { ordered_[key] = Mark::SET_ASIDE; }
+
+Result<> DiskCopies::settle(const wire::SettleDisks& order) {
+  const Guest::Key key{VmId(order.vm()), Generation(order.generation())};
+  if (order.state() != Mark::CURRENT && order.state() != Mark::SET_ASIDE) {
+    return fail("disks are settled as CURRENT or SET_ASIDE");
+  }
+  if (guests_.contains(key)) return fail("disks can't be settled while their guest is here");
+  ordered_[key] = order.state();
+  return {};
+}
+
+bool DiskCopies::has_doubts() const {
+  const wire::PoolsView view = machine_.view_pools();
+  return !view.has_looked || std::ranges::count(view.marks, Mark::LEAVING, &Mark::state) > 0;
+}
+
+void DiskCopies::add_to(wire::Report& report) const {
+  const wire::PoolsView view = machine_.view_pools();
+  for (const wire::DiskPool& pool : view.pools) *report.add_pools() = pool;
+  for (const Mark& mark : view.marks) {
+    if (!guest_of(mark) && due_state(mark) == Mark::LEAVING) *report.add_disks_in_doubt() = mark;
+  }
+}
+
+}  // namespace ferry::host

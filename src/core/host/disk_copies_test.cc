@@ -1,0 +1,113 @@
+#include "core/host/testing/rig.h"
+#include "wire/proof.h"
+
+namespace ferry::host {
+namespace {
+
+using Mark = wire::DiskMark;
+
+class LocalDisks : public Rig {
+ protected:
+  LocalDisks() {
+    mark.set_state(Mark::LEAVING);
+    mark.set_vm("vm");
+    mark.set_generation(1);
+    mark.set_leaving_by("m");
+    mark.set_lock(wire::lock_for(proof));
+  }
+
+  wire::PoolsView view_pools() const override { return {.marks = {mark}}; }
+  void replace_mark(const Mark& /*old*/, Mark::State state) override { mark.set_state(state); }
+
+  Mark::State state_after_a_tick() {
+    host->tick();
+    return mark.state();
+  }
+  bool is_safe() {
+    set_service(wire::Orders::DRAINING);
+    host->tick();
+    host->report();
+    run_for(1s);
+    return host->report().safe_to_reboot();
+  }
+  void relay(const std::string& text) {
+    wire::Orders orders;
+    orders.add_verdicts()->set_kind(wire::Orders::Verdict::COMPLETED);
+    orders.mutable_verdicts(0)->set_proof(text);
+    host->obey(orders);
+  }
+  void end_source(wire::Outcome::Result result, wire::Cause cause = wire::NO_CAUSE) {
+    wire::Outcome outcome;
+    outcome.set_id("m");
+    outcome.set_result(result);
+    outcome.set_cause(cause);
+    outcome.set_vm("vm");
+    outcome.set_generation(1);
+    outcome.mutable_migration()->mutable_vm()->mutable_disks();
+    host->on_end(outcome);
+  }
+  void commit() {
+    const auto guest = create("vm");
+    host->obey(move("m", wire::SOURCE));
+    guest->outbound_block.phase = migration::SourcePhase::kCommitted;
+    ASSERT_EQ(state_after_a_tick(), Mark::LEAVING);
+  }
+
+  const std::string proof = std::string(wire::kProofBytes, 'p');
+  Mark mark;
+};
+
+TEST_F(LocalDisks, AreSetAsideWhenTheirMoveCompletes) {
+  commit();
+  end_source(wire::Outcome::COMPLETED);
+  EXPECT_EQ(state_after_a_tick(), Mark::SET_ASIDE);
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(LocalDisks, AreCurrentAgainWhenTheirGuestIsGivenBack) {
+  commit();
+  end_source(wire::Outcome::ABORTED);
+  EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
+}
+
+TEST_F(LocalDisks, StayInDoubtIfTheirDestinationIsOnlyCalledDead) {
+  commit();
+  newest->outbound_block.phase = migration::SourcePhase::kKept;
+  end_source(wire::Outcome::LOST);
+  EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
+}
+
+TEST_F(LocalDisks, StayInDoubtIfTheirGuestRanOnBothHosts) {
+  commit();
+  end_source(wire::Outcome::COMPLETED, wire::RAN_AFTER_COMMIT);
+  EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
+}
+
+TEST_F(LocalDisks, InDoubtAfterARebootKeepTheHostFromBeingSafeUntilTheProofComes) {
+  relay(std::string(wire::kProofBytes, 'x'));
+  EXPECT_FALSE(is_safe());
+  EXPECT_EQ(host->report().disks_in_doubt_size(), 1);
+  relay(proof);
+  EXPECT_EQ(state_after_a_tick(), Mark::SET_ASIDE);
+  EXPECT_TRUE(is_safe());
+}
+
+TEST_F(LocalDisks, InDoubtAreSettledByAnOperator) {
+  wire::Orders orders;
+  wire::SettleDisks& order = *orders.add_settle_disks();
+  order.set_vm("vm");
+  order.set_generation(1);
+  order.set_state(Mark::CURRENT);
+  host->obey(orders);
+  EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
+}
+
+TEST_F(LocalDisks, OutliveTheirGuestUnlessTheyWereStillArriving) {
+  mark.set_state(Mark::CURRENT);
+  EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
+  mark.set_state(Mark::ARRIVING);
+  EXPECT_EQ(state_after_a_tick(), Mark::SET_ASIDE);
+}
+
+}  // namespace
+}  // namespace ferry::host

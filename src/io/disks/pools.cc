@@ -1,0 +1,304 @@
+#include "io/disks/pools.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <vector>
+
+#include "base/files.h"
+
+namespace ferry::disks {
+namespace {
+
+namespace fs = std::filesystem;
+using Mark = wire::DiskMark;
+
+constexpr const char* kOwnerFile = "owner";
+constexpr const char* kMarkFile = "mark";
+
+// No name has an '@'.
+std::string name_of(const Mark& mark) {
+  return fmt::format("{}@{}@{}", mark.vm(), mark.generation(), mark.arrived_by());
+}
+
+int64_t bytes_of(const wire::LocalDisks& disks) {
+  return static_cast<int64_t>(wire::blocks_of(disks) * kPageBytes);
+}
+
+int64_t allocated_bytes(const fs::path& folder, const Mark& mark) {
+  int64_t bytes = 0;
+  for (int disk = 0; disk < mark.disks().blocks_size(); ++disk) {
+    struct stat about{};
+    if (::stat(DiskFiles::path_of(folder, disk).c_str(), &about) == 0) {
+      bytes += about.st_blocks * 512;
+    }
+  }
+  return bytes;
+}
+
+Result<std::vector<fs::path>> list(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    entries.push_back(*entry);
+  }
+  if (error) return fail("can't read " + folder.string() + ": " + error.message());
+  return entries;
+}
+
+}  // namespace
+
+Pools::Pools(HostId owner, const std::map<std::string, fs::path>& folders)
+    : owner_(std::move(owner)) {
+  const MutexLock lock(mutex_);
+  for (const auto& [name, folder] : folders) pools_[name].folder = (folder / "").parent_path();
+  has_looked_ = folders.empty();
+}
+
+wire::PoolsView Pools::view() const {
+  const MutexLock lock(mutex_);
+  wire::PoolsView view{.has_looked = has_looked_};
+  for (const auto& [name, pool] : pools_) {
+    wire::DiskPool& shown = view.pools.emplace_back();
+    shown.set_name(name);
+    shown.set_free_mib(pool.trouble.empty() ? pool.free_bytes / kMiB : 0);
+    shown.set_trouble(pool.trouble);
+  }
+  for (const auto& [folder, mark] : marks_) view.marks.push_back(mark);
+  return view;
+}
+
+Result<fs::path> Pools::folder_of(const std::string& pool) const {
+  const MutexLock lock(mutex_);
+  const auto found = pools_.find(pool);
+  if (found == pools_.end()) return fail("the host has no pool called " + pool);
+  if (!found->second.is_read) {
+    return fail(fmt::format("the pool {} can't be used: {}", pool, found->second.trouble));
+  }
+  return found->second.folder;
+}
+
+// The pool's folder is never made, since its storage may have yet to be mounted.
+Result<> Pools::check_owner(const fs::path& pool) const {
+  const std::string ours = owner_.value + "\n";
+  if (::access(pool.c_str(), W_OK) != 0) return fail_with_errno(pool.string());
+  const auto owner = read_file_if_present(pool / kOwnerFile);
+  if (!owner) return fail(owner.error());
+  if (!owner->has_value()) return write_file_durably(pool / kOwnerFile, ours, Readers::kEveryone);
+  if (**owner == ours) return {};
+  return fail(pool.string() + " belongs to another host, so it is not local storage");
+}
+
+// A folder without a mark is not ours. One whose mark can't be read may hide a doubt.
+Result<> Pools::read_marks(const std::string& name, const fs::path& pool) {
+  const Result<std::vector<fs::path>> folders = list(pool);
+  if (!folders) return fail(folders.error());
+  Marks found;
+  for (const fs::path& folder : *folders) {
+    if (std::ranges::count(folder.filename().string(), '@') != 2) continue;
+    const auto text = read_file_if_present(folder / kMarkFile);
+    if (!text) return fail(text.error());
+    if (!text->has_value()) continue;
+    Mark& mark = found[folder];
+    if (!mark.ParseFromString(**text) || !wire::check_disks(mark.disks())) {
+      return fail((folder / kMarkFile).string() + " is damaged");
+    }
+    // Somebody's copy of a folder.
+    if (name_of(mark) != folder.filename().string()) found.erase(folder);
+  }
+  const MutexLock lock(mutex_);
+  marks_.merge(found);
+  pools_.at(name).is_read = true;
+  return {};
+}
+
+Pools::Marks Pools::marks_in(const fs::path& pool) const {
+  const MutexLock lock(mutex_);
+  Marks found;
+  for (const auto& [folder, mark] : marks_) {
+    if (folder.parent_path() == pool) found.emplace(folder, mark);
+  }
+  return found;
+}
+
+// Gives the bytes that are free without any deletion. Every copy counts at its full size, so no
+// guest finds its pool full.
+Result<int64_t> Pools::measure(const std::string& name, const fs::path& pool) {
+  struct statvfs about{};
+  if (::statvfs(pool.c_str(), &about) != 0) return fail_with_errno(pool.string());
+  auto free = static_cast<int64_t>(about.f_bavail * about.f_frsize);
+  int64_t set_aside = 0;
+  for (const auto& [folder, mark] : marks_in(pool)) {
+    const int64_t allocated = allocated_bytes(folder, mark);
+    if (mark.state() == Mark::SET_ASIDE) {
+      set_aside += allocated;
+    } else {
+      free -= std::max<int64_t>(bytes_of(mark.disks()) - allocated, 0);
+    }
+  }
+  const MutexLock lock(mutex_);
+  pools_.at(name).free_bytes = static_cast<uint64_t>(std::max<int64_t>(free + set_aside, 0));
+  return free;
+}
+
+void Pools::refresh(Duration unix_now) {
+  MutexLock lock(mutex_);
+  const std::map<std::string, Pool> pools = pools_;
+  lock.unlock();
+  const auto due_at_s = static_cast<uint64_t>(std::max(unix_now - kGracePeriod, 0ns) / 1s);
+  for (const auto& [name, pool] : pools) {
+    Result<> sound = check_owner(pool.folder);
+    if (sound && !pool.is_read) sound = read_marks(name, pool.folder);
+    for (const auto& [folder, mark] : sound ? marks_in(pool.folder) : Marks()) {
+      const bool is_removed = ::access(folder.c_str(), F_OK) != 0 && errno == ENOENT;
+      const bool is_due = mark.state() == Mark::SET_ASIDE && mark.set_aside_at_s() <= due_at_s;
+      if (sound && (is_removed || is_due)) sound = erase(folder);
+    }
+    if (sound) {
+      if (const Result<int64_t> free = measure(name, pool.folder); !free)
+        sound = fail(free.error());
+    }
+    const MutexLock relock(mutex_);
+    pools_.at(name).trouble = sound ? "" : sound.error();
+  }
+  lock.lock();
+  has_looked_ = true;
+}
+
+// The mark goes last, so that a deletion which is cut short is taken up again.
+Result<> Pools::erase(const fs::path& folder) {
+  std::error_code error;
+  for (const fs::path& file : list(folder).value_or(std::vector<fs::path>())) {
+    if (!error && file.filename() != kMarkFile) fs::remove(file, error);
+  }
+  if (!error) fs::remove_all(folder, error);
+  if (error) return fail("can't delete " + folder.string() + ": " + error.message());
+  const MutexLock lock(mutex_);
+  marks_.erase(folder);
+  return {};
+}
+
+// Deletes what has been set aside for longest, but nothing unless that makes enough room.
+Result<> Pools::make_room(const wire::LocalDisks& disks, const fs::path& pool) {
+  const Result<int64_t> measured = measure(disks.pool(), pool);
+  if (!measured) return fail(measured.error());
+  std::multimap<uint64_t, std::pair<fs::path, int64_t>> by_age;
+  for (const auto& [folder, mark] : marks_in(pool)) {
+    if (mark.state() != Mark::SET_ASIDE) continue;
+    by_age.emplace(mark.set_aside_at_s(), std::pair(folder, allocated_bytes(folder, mark)));
+  }
+  int64_t free = *measured;
+  std::vector<fs::path> doomed;
+  for (const auto& [at, copy] : by_age) {
+    if (free >= bytes_of(disks)) break;
+    doomed.push_back(copy.first);
+    free += copy.second;
+  }
+  if (free < bytes_of(disks)) {
+    return fail(fmt::format("no room in the pool {}: {} MiB needed, {} free", disks.pool(),
+                            wire::mib_of(disks),
+                            static_cast<uint64_t>(std::max<int64_t>(free, 0)) / kMiB));
+  }
+  for (const fs::path& folder : doomed) {
+    if (Result<> erased = erase(folder); !erased) return erased;
+  }
+  return {};
+}
+
+Result<DiskFiles> Pools::create(const Mark& mark) {
+  const Result<fs::path> pool = folder_of(mark.disks().pool());
+  if (!pool) return fail(pool.error());
+  if (const Result<> ours = check_owner(*pool); !ours) return fail(ours.error());
+  const fs::path folder = *pool / name_of(mark);
+  const Marks marks = marks_in(*pool);
+  if (const auto found = marks.find(folder); found != marks.end()) {
+    const Mark::State state = found->second.state();
+    if (mark.arrived_by().empty() || (state != Mark::ARRIVING && state != Mark::CURRENT)) {
+      return fail("an earlier copy of its disks is still in " + folder.string());
+    }
+    const Result<wire::DiskPosition> position = DiskFiles::position_in(folder);
+    if (!position) return fail(position.error());
+    const bool has_begun = position->round() > 0 || position->from() > 0;
+    return DiskFiles::open(folder, mark.disks(),
+                           has_begun ? DiskFiles::Use::kWrite : DiskFiles::Use::kCreate);
+  }
+
+  Result<> made = make_room(mark.disks(), *pool);
+  ::rmdir(folder.c_str());  // if an agent died before it could mark it
+  if (made && ::mkdir(folder.c_str(), 0700) != 0) {
+    made = fail_with_errno("can't make " + folder.string());
+  }
+  if (made) made = save(folder, mark);
+  if (made) made = sync_to_disk({*pool});
+  if (!made) return fail(made.error());
+  std::ignore = measure(mark.disks().pool(), *pool);  // or the next refresh tells of the trouble
+  return DiskFiles::open(folder, mark.disks(), DiskFiles::Use::kCreate);
+}
+
+std::optional<Pools::Marks::value_type> Pools::find_true_copy(const std::string& vm,
+                                                              uint64_t generation) const {
+  const MutexLock lock(mutex_);
+  for (const auto& entry : marks_) {
+    const Mark& mark = entry.second;
+    if (mark.vm() == vm && mark.generation() == generation && wire::may_be_true(mark)) return entry;
+  }
+  return std::nullopt;
+}
+
+Result<DiskFiles> Pools::read(const std::string& vm, uint64_t generation) const {
+  const auto copy = find_true_copy(vm, generation);
+  if (!copy) return fail("its disks are in no pool of this host");
+  return DiskFiles::open(copy->first, copy->second.disks(), DiskFiles::Use::kRead);
+}
+
+Result<> Pools::save(const fs::path& folder, const Mark& mark) {
+  // Writing the mark would make the folder again, and so vouch for disks that are gone.
+  if (::access(folder.c_str(), F_OK) != 0) return fail_with_errno(folder.string());
+  Result<> saved =
+      write_file_durably(folder / kMarkFile, mark.SerializeAsString(), Readers::kOwner);
+  const MutexLock lock(mutex_);
+  if (saved) marks_[folder] = mark;
+  return saved;
+}
+
+// It is written even if it seems to be there, since a change that failed may have been saved.
+Result<> Pools::set_mark(const Mark& next) {
+  if (next.state() == Mark::LEAVING) {
+    const auto copy = find_true_copy(next.vm(), next.generation());
+    if (!copy) return fail("its disks are in no pool of this host");
+    Mark leaving = next;
+    leaving.set_arrived_by(copy->second.arrived_by());
+    return save(copy->first, leaving);
+  }
+  const Result<fs::path> pool = folder_of(next.disks().pool());
+  if (!pool) return fail(pool.error());
+  const fs::path folder = *pool / name_of(next);
+  const Marks marks = marks_in(*pool);
+  const auto found = marks.find(folder);
+  if (found != marks.end() && found->second.state() != Mark::SET_ASIDE) return save(folder, next);
+  if (next.state() == Mark::ARRIVING) return {};
+  return fail("its copy of the disks is gone");
+}
+
+Result<> Pools::replace_mark(const Mark& old, Mark::State state, Duration unix_now) {
+  MutexLock lock(mutex_);
+  const auto found = std::ranges::find_if(marks_, [&](const auto& entry) {
+    return entry.second.SerializeAsString() == old.SerializeAsString();
+  });
+  if (found == marks_.end() || old.state() == Mark::SET_ASIDE) return {};
+  const fs::path folder = found->first;
+  lock.unlock();
+  Mark next = old;
+  next.set_state(state);
+  next.clear_leaving_by();
+  next.clear_destination();
+  next.clear_lock();
+  if (state == Mark::SET_ASIDE) next.set_set_aside_at_s(static_cast<uint64_t>(unix_now / 1s));
+  return save(folder, next);
+}
+
+}  // namespace ferry::disks

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "base/mutex.h"
+#include "io/disks/disk_files.h"
+#include "wire/disks.h"
+
+namespace ferry::disks {
+
+// A host's pools of local disks. Each copy of a guest's disks has a folder in one of them, with its
+// mark (docs/internals/disks.md). Three rules keep every other file from harm:
+//
+// - A pool belongs to the host that its file `owner` names, so two hosts never share one.
+// - Only create() gives files to write, and only in a folder that was made for that very copy.
+// - Only a folder whose mark says SET_ASIDE is ever deleted.
+//
+// view() never waits for a disk, and may be called on any thread. Of the others, refresh() and
+// create() share one thread. The two that change marks share another, so that no deletion can
+// delay them, since a stopped guest waits for a mark.
+class Pools {
+ public:
+  static constexpr Duration kGracePeriod = 24h;
+
+  Pools(HostId owner, const std::map<std::string, std::filesystem::path>& folders);
+
+  wire::PoolsView view() const;
+
+  // Reads each pool's marks unless it has done so, deletes what is due, and measures the room.
+  void refresh(Duration unix_now);
+  // Makes a copy with that mark, ARRIVING or CURRENT. It also opens one that was made for the same
+  // migration.
+  Result<DiskFiles> create(const wire::DiskMark& mark);
+  // Opens the true copy, for reading. On any thread.
+  Result<DiskFiles> read(const std::string& vm, uint64_t generation) const;
+
+  // For a migration. LEAVING applies to the guest's true copy, and the other two states to the copy
+  // that `arrived_by` names.
+  Result<> set_mark(const wire::DiskMark& next);
+  // Does nothing if the copy's mark is no longer `old`.
+  Result<> replace_mark(const wire::DiskMark& old, wire::DiskMark::State state, Duration unix_now);
+
+ private:
+  struct Pool {
+    std::filesystem::path folder;
+    bool is_read = false;
+    std::string trouble = "it has yet to be read";
+    uint64_t free_bytes = 0;
+  };
+  using Marks = std::map<std::filesystem::path, wire::DiskMark>;  // by the copy's folder
+
+  Result<std::filesystem::path> folder_of(const std::string& pool) const;
+  Result<> check_owner(const std::filesystem::path& pool) const;
+  Result<> read_marks(const std::string& name, const std::filesystem::path& pool);
+  Marks marks_in(const std::filesystem::path& pool) const;
+  Result<int64_t> measure(const std::string& name, const std::filesystem::path& pool);
+  Result<> make_room(const wire::LocalDisks& disks, const std::filesystem::path& pool);
+  std::optional<Marks::value_type> find_true_copy(const std::string& vm, uint64_t generation) const;
+  Result<> save(const std::filesystem::path& folder, const wire::DiskMark& mark);
+  Result<> erase(const std::filesystem::path& folder);
+
+  const HostId owner_;
+  mutable Mutex mutex_;  // never held while a disk is waited for
+  std::map<std::string, Pool> pools_ FERRY_GUARDED_BY(mutex_);
+  Marks marks_ FERRY_GUARDED_BY(mutex_);
+  bool has_looked_ FERRY_GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace ferry::disks
