@@ -18,6 +18,7 @@ struct Options {
   Identity identity;
   std::string workload;
   std::string record_dir;
+  uint64_t disk_blocks = 0;
 };
 
 void declare_options(CLI::App& app, Options& options) {
@@ -29,6 +30,7 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_option("--pages", identity.shape.pages, "The image's size, in 4 KiB pages")->required();
   app.add_option("--vcpus", identity.shape.vcpus, "Threads that run the workload")->required();
   app.add_option("--record-dir", options.record_dir, "Where to write its own record");
+  app.add_option("--disk-blocks", options.disk_blocks, "The size of its disk, in 4 KiB blocks");
   CLI::App* origin = app.add_option_group("Origin")->require_option(1);
   origin->add_option("--workload", options.workload, "Boot, and run this workload (JSON)");
   origin->add_flag("--incoming", identity.incoming, "Wait for a migration");
@@ -51,6 +53,13 @@ Failure run(const Options& options) {
   if (!workload) return fail(workload.error());
   if (Result<> open = check_descriptors(); !open) return fail(open.error());
 
+  std::unique_ptr<Disk> disk;
+  if (options.disk_blocks > 0) {
+    if (::fcntl(kDiskFd, F_GETFD) < 0) return fail("its disk's descriptor is not open");
+    disk = std::make_unique<Disk>(kDiskFd, options.disk_blocks);
+    const Result<> filled = identity.incoming ? Result<>() : disk->fill(*workload);
+    if (!filled) return fail(filled.error());
+  }
   Result<Memory> memory = Memory::map(kImageFd, kPageLogFd, identity.shape.pages);
   if (!memory) return fail(memory.error());
   if (Result<> ready = identity.incoming ? memory->await_pages() : memory->fill(*workload);
@@ -60,20 +69,22 @@ Failure run(const Options& options) {
   Result<Record> record = Record::create(options.record_dir, identity);
   if (!record) return fail(record.error());
   const Result<Machine*> created =
-      Machine::create(identity.shape, std::move(*memory), std::move(*record));
+      Machine::create(identity.shape, std::move(*memory), std::move(*record), std::move(disk));
   if (!created) return fail(created.error());
   Machine& machine = **created;
   make_thread_prompt();  // a blackout waits for this thread's answers
 
   const std::array writable = {STDERR_FILENO, machine.progress_fd(), machine.record().fd()};
-  if (Result<> confined = enter_sandbox(writable, machine.page_tables().descriptors()); !confined)
-    return fail(confined.error());
+  const Result<> confined = enter_sandbox(writable, machine.page_tables().descriptors(),
+                                          options.disk_blocks > 0 ? kDiskFd : -1);
+  if (!confined) return fail(confined.error());
 
   // Every guest encodes and decodes a state now, so that a blackout never waits for that code to be
   // paged in and linked.
   Result<State> state = decode_state(encode_state(boot_state(*workload, identity.shape)));
   if (!state) return fail(state.error());
   if (!identity.incoming) {
+    state->disk_blocks = options.disk_blocks;
     if (Result<> loaded = machine.load(std::move(*state)); !loaded) return fail(loaded.error());
   }
   Server(machine).run();

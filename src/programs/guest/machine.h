@@ -1,9 +1,11 @@
 #pragma once
 
 #include <latch>
+#include <memory>
 #include <string>
 
 #include "base/result.h"
+#include "programs/guest/disk.h"
 #include "programs/guest/memory.h"
 #include "programs/guest/page_tables.h"
 #include "programs/guest/record.h"
@@ -20,7 +22,8 @@ class Machine {
   enum class Hold { kNone, kForAgent, kForVerifier, kHalt };
 
   // The threads are made now, so that starting them later costs one wake-up each.
-  static Result<Machine*> create(Shape shape, Memory memory, Record record);
+  static Result<Machine*> create(Shape shape, Memory memory, Record record,
+                                 std::unique_ptr<Disk> disk = nullptr);
 
   // Call at most once. The vCPUs don't run until set_hold(kNone).
   Result<> load(State state);
@@ -40,11 +43,12 @@ class Machine {
   const Memory& memory() const { return memory_; }
   PageTables& page_tables() { return page_tables_; }
   const Record& record() const { return record_; }
+  Disk* disk() { return disk_.get(); }  // null if it has none
 
  private:
   enum class Phase { kStill, kRunning, kStopping, kParked };
 
-  Machine(Shape shape, Memory memory, Record record, Fd eventfd);
+  Machine(Shape shape, Memory memory, Record record, Fd eventfd, std::unique_ptr<Disk> disk);
 
   void release();
   void stop(Hold hold);
@@ -55,6 +59,7 @@ class Machine {
   Memory memory_;
   PageTables page_tables_{memory_};
   Record record_;
+  std::unique_ptr<Disk> disk_;
   RunGate gate_;
   std::latch threads_up_;
   State state_;

@@ -57,7 +57,8 @@ struct Event {
     kRunStops = 2,
     kWait = 3,
     kBadPage = 4,
-    kLostWork = 5
+    kLostWork = 5,
+    kDiskFlush = 6
   };
 
   Kind kind;

@@ -88,6 +88,9 @@ Result<> Server::obey(const Command& command, Connection& connection) {
     case Command::kQuery:
       return {};
     case Command::kStop:
+      if (machine_.disk() != nullptr && !command.stop().moves_disks()) {
+        return fail("it has a local disk, which this agent can't move");
+      }
       stopped_ = machine_.is_loaded() && !awaits_run_;
       halted_ = false;
       return {};
@@ -109,13 +112,24 @@ Result<> Server::obey(const Command& command, Connection& connection) {
         return fail("the guest is still missing pages");
       connection.inspecting = true;
       return {};
+    case Command::kListDisks:
+      return list_disk(command.list_disks(), connection);
     case Command::kSample:  // the model keeps its accessed bits all the time
     case Command::kDescribe:
-    case Command::kListDisks:
     case Command::COMMAND_NOT_SET:
       break;
   }
   return fail("unknown command");
+}
+
+Result<> Server::list_disk(const Command::ListDisks& command, Connection& connection) {
+  if (machine_.disk() == nullptr) return fail("it has no local disk");
+  // A halted thread may be parked with the disk's lock.
+  if (!machine_.is_loaded() || awaits_run_ || halted_) return fail("the guest does not run here");
+  Result<Status::DiskList> list = machine_.disk()->list(command, stopped_ && machine_.is_still());
+  if (!list) return fail(list.error());
+  connection.disk_list = std::move(*list);
+  return {};
 }
 
 Result<> Server::load(const std::string& bytes) {
@@ -161,6 +175,8 @@ void Server::answer(Connection& connection) const {
   status.set_run(run_state(connection));
   status.set_tracking(machine_.page_tables().is_tracking());
   status.set_sweeps(machine_.page_tables().kernel_can_track());
+  if (connection.disk_list) *status.mutable_disk_list() = std::move(*connection.disk_list);
+  connection.disk_list.reset();
   const bool wants_state = connection.inspecting || connection.unanswered == Command::kStop;
   if (wants_state && status.run() == Status::STOPPED && machine_.is_still()) {
     machine_.page_tables().update_dirty_bits();
@@ -172,6 +188,7 @@ void Server::answer(Connection& connection) const {
       (connection.unanswered == Command::kAttach || connection.unanswered == Command::kInspect)) {
     fds = {kImageFd, kPageLogFd, kControlBlockFd};
     if (machine_.memory().is_incoming()) fds.push_back(machine_.memory().userfaultfd());
+    if (connection.unanswered == Command::kInspect && machine_.disk()) fds.push_back(kDiskFd);
   }
   connection.unanswered.reset();
   // If the peer has stopped reading and its socket is full, drop the connection.

@@ -15,6 +15,7 @@ constexpr int kListenerFd = 3;
 constexpr int kImageFd = 4;
 constexpr int kPageLogFd = 5;
 constexpr int kControlBlockFd = 6;
+constexpr int kDiskFd = 10;  // only with --disk-blocks
 
 // Answers the commands of wire/guest.proto on any number of connections, whatever the vCPUs are
 // blocked on. The listener must be non-blocking.
@@ -30,7 +31,8 @@ class Server {
     uint64_t number = 0;  // in the order of accepting
     bool inspecting = false;
     std::optional<wire::GuestCommand::CommandCase> unanswered;
-    std::string refusal;  // of that command
+    std::string refusal;                                   // of that command
+    std::optional<wire::GuestStatus::DiskList> disk_list;  // likewise
   };
 
   void wait_and_receive();
@@ -38,6 +40,7 @@ class Server {
   void receive(Connection& connection);
   Result<> obey(const wire::GuestCommand& command, Connection& connection);
   Result<> load(const std::string& bytes);
+  Result<> list_disk(const wire::GuestCommand::ListDisks& command, Connection& connection);
   wire::GuestStatus::Run run_state(const Connection& connection) const;
   Machine::Hold hold() const;
   bool can_answer(const Connection& connection) const;

@@ -17,6 +17,7 @@ Result<> check_workload(const Workload& workload) {
     double most;
   };
   const double rate = workload.accesses_per_s();
+  const double disk_rate = workload.disk_writes_per_s();
   for (const Range& range : {
            Range{"skew", workload.skew(), 0, 100},
            Range{"hot_percent", workload.hot_percent(), 0, 100},
@@ -30,6 +31,10 @@ Result<> check_workload(const Workload& workload) {
            Range{"repeated_percent", workload.repeated_percent(), 0, 100},
            Range{"small_write_percent", workload.small_write_percent(), 0, 100},
            Range{"write_bytes", static_cast<double>(workload.write_bytes()), 64, 4096},
+           Range{"disk_writes_per_s", disk_rate, disk_rate == 0 ? 0 : 1e-6, 1e9},
+           Range{"disk_flush_every", static_cast<double>(workload.disk_flush_every()), 1, 1e6},
+           Range{"disk_data_percent", workload.disk_data_percent(), 0, 100},
+           Range{"disk_discard_percent", workload.disk_discard_percent(), 0, 100},
        }) {
     const bool in_range = range.value >= range.least && range.value <= range.most;  // NaN is not
     if (!in_range) {
@@ -79,6 +84,10 @@ std::string encode_state(const State& state) {
   SavedState saved;
   *saved.mutable_workload() = state.workload;
   saved.set_pages(state.pages);
+  if (state.disk_blocks > 0) {
+    saved.set_disk_blocks(state.disk_blocks);
+    saved.set_disk_writes(state.disk_writes);
+  }
   for (const VcpuState& vcpu : state.vcpus) {
     SavedState::Vcpu& out = *saved.add_vcpus();
     out.set_steps(vcpu.steps);
@@ -94,7 +103,10 @@ Result<State> decode_state(const std::string& bytes) {
   if (bytes.size() > kMaxStateBytes || !saved.ParseFromString(bytes) || !saved.has_workload()) {
     return fail("the state is malformed");
   }
-  State state{.workload = saved.workload(), .pages = saved.pages()};
+  State state{.workload = saved.workload(),
+              .pages = saved.pages(),
+              .disk_blocks = saved.disk_blocks(),
+              .disk_writes = saved.disk_writes()};
   for (const SavedState::Vcpu& vcpu : saved.vcpus()) {
     state.vcpus.push_back({vcpu.steps(), {vcpu.generator()}, vcpu.run_start(), vcpu.digest()});
   }

@@ -43,6 +43,8 @@ struct State {
   Workload workload;
   uint64_t pages = 0;
   std::vector<VcpuState> vcpus;
+  uint64_t disk_blocks = 0;  // none, if it has no disk
+  uint64_t disk_writes = 0;
 
   Shape shape() const { return {pages, static_cast<uint32_t>(vcpus.size())}; }
 };
