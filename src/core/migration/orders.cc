@@ -20,6 +20,7 @@ Result<> check_spec(const wire::VmSpec& spec) {
   if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("its description is too long");
   if (spec.has_disks()) {
     if (spec.has_machine()) return fail("a real VM can't have local disks yet");
+    if (spec.disks().blocks_size() > 1) return fail("a model guest has only one disk");
     if (Result<> valid = wire::check_disks(spec.disks()); !valid) return valid;
   }
   return wire::check_regions(spec);

@@ -13,8 +13,9 @@ ferry_program(ferry-agent
   domain_lister.cc qemu_query.cc reserving_mark.cc retired_lanes.cc runtime.cc state_file.cc write_watch.cc
   guest_placement.cc nodes.cc
   enrolled_guest.cc vm_processes.cc
+  disk_service.cc move_disks.cc
   page_reader.cc preflight.cc confiner.cc keeper.cc
-  LINKS ferry_fast_gcm ferry_guest ferry_host ferry_lanes ferry_memory ferry_outcome_files ferry_agent_options
+  LINKS ferry_disks ferry_fast_gcm ferry_guest ferry_host ferry_lanes ferry_memory ferry_outcome_files ferry_agent_options
         prometheus-cpp::core seccomp)
 
 ferry_test(cpu_budget_test cpu_budget_test.cc cpu_budget.cc LINKS ferry_base)

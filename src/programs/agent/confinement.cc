@@ -98,6 +98,9 @@ Result<Fd> make_confinement(const Options& options) {
                                options.huge_dir, options.data_dir}) {
     if (const fs::path real = real_path(path); !real.empty()) hidden.insert(real);
   }
+  for (const auto& [name, pool] : options.pools) {
+    if (const fs::path real = real_path(pool); !real.empty()) hidden.insert(real);
+  }
   std::set<fs::path> on_the_way;
   for (const fs::path& path : hidden) {
     fs::path above;

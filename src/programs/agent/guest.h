@@ -47,7 +47,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void restore_seating(wire::Pins pins);
   void erase() override;
   wire::Report make_identity() const;
-  Result<Process> spawn(const wire::Report& who, const Fd& confinement) const;
+  Result<Process> spawn(const wire::Report& who, const Fd& confinement, int disk) const;
   Result<> run_verifier(const std::filesystem::path& program, OnVerified on_verified);
   void watch(Process process);
   // The first line of the process's output, or a general reason if there is none.
@@ -100,7 +100,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   Runtime& runtime_;
   const std::filesystem::path folder_;
   const ImageFolder::Charge charge_;
-  std::optional<Preflight> preflight_;      // of its next launch
+  std::optional<Preflight> preflight_;                // of its next launch
+  std::future<Result<disks::DiskFiles>> disk_files_;  // likewise, if it has local disks
   std::shared_ptr<const Process> process_;  // null until it is launched, or if it was found dead
   // For a guest that an earlier agent left, both are null until it has attached. An incoming
   // guest that was refused for lack of room has only the control block.

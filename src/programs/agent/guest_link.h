@@ -41,6 +41,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   wire::GuestCondition condition();
   bool samples_on_request();
   bool sweeps();
+  const std::filesystem::path& socket_path() const { return socket_path_; }
 
  private:
   using Socket = std::shared_ptr<Fd>;

@@ -8,7 +8,7 @@ from pathlib import Path
 _HEADER = struct.Struct("<8s64s64s7Q")
 _SLOT = struct.Struct("<8Q")
 _EVENT = struct.Struct("<2I4Q")
-_RUN_STARTS, _RUN_STOPS, _WAIT, _LOST_WORK = 1, 2, 3, 5
+_RUN_STARTS, _RUN_STOPS, _WAIT, _LOST_WORK, _DISK_FLUSH = 1, 2, 3, 5, 6
 
 
 @dataclass
@@ -38,6 +38,7 @@ class GuestRecord:
     blocked: list = field(default_factory=list)  # (since, page), for each access never finished
     bad_pages: int = 0
     lost_work_s: float = 0  # in faults that needed no page from another host, over all vCPUs
+    disk_writes_saved: int = 0  # since the guest's first boot, at this process's last flush
 
     @property
     def last_sign_of_life(self):
@@ -104,6 +105,8 @@ def _read_events(record, data):
             record.waits.append((time_ns / 1e9, (time_ns + a) / 1e9))
         elif kind == _LOST_WORK:
             record.lost_work_s += a / 1e9
+        elif kind == _DISK_FLUSH:
+            record.disk_writes_saved = step
         elif kind == _RUN_STARTS:
             first_steps.setdefault(vcpu, step)
             if not runs or (runs[-1].stop is not None and time_ns / 1e9 >= runs[-1].stop):

@@ -88,6 +88,7 @@ class Fleet:
     # It takes a guest round a cut between its two hosts. It is off so that such cuts still pause
     # moves; turn it on to test Ferry's default (journal/forwarding.md).
     forwarding: bool = key(flag, False)
+    pools: bool = key(flag, False)  # each host has one, called `local`
     controllers: int = key(whole(1, 9), 1)
     racks_per_cell: int | None = key(whole(1), None)
     power_probe: bool = key(flag, True)
