@@ -572,6 +572,8 @@ components:
         host: {type: string, description: By default one with room}
         cell: {type: string}
         huge_pages: {type: boolean, default: true}
+        disk_mib: {type: integer, description: "Gives a model a local disk of this size, which moves with it"}
+        pool: {type: string, default: local, description: "The hosts' pool for that disk"}
         priority: {type: integer, default: 0}
         anti_affinity: {type: string}
         labels: {type: array, items: {type: string}, description: Each is `KEY=VALUE`}
@@ -776,6 +778,7 @@ components:
               destination: {type: string}
               mbit: {type: integer, description: "The most that its hosts' links and the job's cap allow"}
               why_not_hybrid: {type: string, description: "Why it can move only by post-copy. The forecast for hybrid mode counts it so"}
+              disk_mib: {type: integer, description: "Of its local disks, which `bytes_total` counts and the forecasts don't"}
               memory_mib: {type: integer}
         unplaced: {$ref: "#/components/schemas/Waiting"}
     Job:

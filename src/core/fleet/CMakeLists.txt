@@ -55,7 +55,7 @@ ferry_test(fleet_test
   planner/precedence_test.cc dispatch/busy_guests_test.cc
   jobs/loss_limits_test.cc
   observe/clones_test.cc status/twins_test.cc status/restores_test.cc jobs/reopened_test.cc
-  planner/placement_test.cc planner/node_rooms_test.cc
+  planner/placement_test.cc planner/node_rooms_test.cc planner/disk_pools_test.cc
   planner/planner_test.cc planner/full_cells_test.cc
   timing/spread_test.cc timing/timing_test.cc
   cell_test.cc

@@ -153,6 +153,17 @@ def _judge_loss(history, vm, fault):
                 yield f"{vm} was reported lost without its missing pages"
 
 
+def saved_writes_are_kept(history, _):
+    for vm, copies in history.copies.items():
+        for copy in copies:
+            if bad_blocks := (copy["replay"] or {}).get("bad_blocks"):
+                yield f"{vm}'s disk on {copy['host']} has {bad_blocks} wrong blocks"
+    checks = {line["vm"]: line["verdict"] for line in history.read("lost_disks")}
+    for vm in history.reported_lost:
+        if history.plan.guests[vm].group.disk_mib and not checks.get(vm, {}).get("ok"):
+            yield f"{vm} was lost, and its disk may lack saved writes: {checks.get(vm, 'unchecked')}"
+
+
 PROMISES = {
     "At most one host ran each guest": one_host_runs_each_guest,
     "Memory equals each guest's last writes": memory_is_the_last_write,
@@ -160,3 +171,10 @@ PROMISES = {
     "Transfer resumed within 10 s of each heal": transfer_resumes,
     "No guest ran on guessed memory, and losses were reported truly": loss_is_reported_truly,
 }
+
+
+def promises_for(history):
+    """The sixth is judged only where a guest has a local disk."""
+    if not any(guest.group.disk_mib for guest in history.plan.guests.values()):
+        return PROMISES
+    return PROMISES | {"No write that was saved to a disk was lost": saved_writes_are_kept}

@@ -2,7 +2,7 @@
 
 from tests.lab.check import clients, conduct, figures, losses, machines, sharing
 from tests.lab.check.history import History
-from tests.lab.check.promises import PROMISES
+from tests.lab.check.promises import promises_for
 from tests.lab.check.recovery import Recovery
 from tests.lab.errors import LabError
 
@@ -25,7 +25,8 @@ def make(records):
         | machines.figures(history, recoveries)
         | clients.figures(history, recoveries)
     )
-    broken = {promise: list(check(history, recoveries)) for promise, check in PROMISES.items()}
+    promises = promises_for(history)
+    broken = {promise: list(check(history, recoveries)) for promise, check in promises.items()}
     violations = sum(broken.values(), []) + list(conduct.breaches(history, found))
     violations += clients.breaches(history)
     scenario = history.plan.scenario

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.lab import system
 from tests.lab.errors import LabError
+from tests.lab.fleet import disks
 from tests.lab.fleet.api import Api
 from tests.lab.fleet.controller import Controller
 from tests.lab.fleet.migrations import Migrations
@@ -58,6 +59,11 @@ class Deployment(Testbed):
         in_the_xml = ("memory_mib", "vcpus")
         request = {key: value for key, value in guest.request.items() if key not in in_the_xml}
         return request | {"domain": self.tenants.domain_of(guest)}
+
+    def check_saved_writes(self, guest):
+        """Whether the true copy of a lost guest's disk has every write that was saved."""
+        uid = self.api.insist("GET", f"/v1/vms/{guest.name}", None)["uid"]
+        return disks.check_saved_writes(guest.name, uid, guest.workload, self.hosts.values())
 
     def verify(self, host, guest, generation, timeout_s=600):
         """Whether its memory is right: `ok` is true, or false, or there is an `error`."""

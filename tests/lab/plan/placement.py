@@ -19,6 +19,10 @@ NEWER_KEYS = {
     "repeated_percent": 0,
     "small_write_percent": 0,
     "write_bytes": 4096,
+    "disk_writes_per_s": 100,
+    "disk_flush_every": 16,
+    "disk_data_percent": 75,
+    "disk_discard_percent": 5,
 }
 
 
@@ -55,6 +59,7 @@ class Guest:
             }
             | ({} if self.is_linux else {"workload": self.workload})
             | ({"anti_affinity": group.anti_affinity} if group.anti_affinity else {})
+            | ({"disk_mib": group.disk_mib} if group.disk_mib else {})
         )
 
     def successor(self, name, seed):

@@ -114,6 +114,10 @@ class Workload:
     repeated_percent: float = key(percent, 0)
     small_write_percent: float = key(percent, 0)
     write_bytes: int = key(whole(64, 4096), 4096)
+    disk_writes_per_s: float = key(number(), 100)
+    disk_flush_every: int = key(whole(1), 16)
+    disk_data_percent: float = key(percent, 75)
+    disk_discard_percent: float = key(percent, 5)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -127,6 +131,7 @@ class Group:
     priority: int = key(whole(-(2**31), 2**31 - 1), 0)
     anti_affinity: str | None = key(text, None)
     huge_pages: bool = key(flag, True)
+    disk_mib: int = key(whole(), 0)
     accessed_bits: str = key(one_of("page", "huge", "none"), "page")
     workload: Workload = key(record(Workload), Workload())
 

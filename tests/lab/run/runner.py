@@ -113,6 +113,9 @@ class BaseRunner:
         copies = [(host, *copy) for host in fleet.hosts.values() for copy in host.guests()]
         with ThreadPoolExecutor(max(2, os.cpu_count() // 2)) as pool:
             list(pool.map(lambda copy: self._examine(*copy), copies))
+        for vm, guest in self._plan.guests.items():
+            if guest.group.disk_mib and vm in self._observer.lost:
+                self.records.add("lost_disks", vm=vm, verdict=fleet.check_saved_writes(guest))
         fleet.collect_guest_records()
 
     def _examine(self, host, vm, generation, pid):

@@ -119,6 +119,7 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
   } else {
     guest.unfit_kinds = kinds_.unfit_for(spec, vm.plan.objections);
   }
+  guest.seats = with_disks(std::move(guest.seats), spec);
   const api::JobRequest& request = jobs[job]->request();
   const Treatment& treatment = *vm.treatment;
   rules_.restrict(guest, spec, treatment, request);

@@ -18,6 +18,7 @@
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/observe/observer.h"
 #include "core/fleet/status/job_views.h"
+#include "wire/disks.h"
 #include "wire/domain_names.h"
 #include "wire/features.h"
 #include "wire/machine.h"
@@ -252,6 +253,14 @@ Reply create(Model& model, const api::VmRequest& request) {
   spec.set_host_selector(request.host_selector());
   if (request.has_machine()) *spec.mutable_machine() = request.machine();
   *spec.mutable_regions() = request.regions();
+  if (request.disk_mib() > 0 || !request.pool().empty()) {
+    if (request.has_machine()) return refuse(Error::invalid, "only a model can have a local disk");
+    spec.mutable_disks()->set_pool(request.pool().empty() ? "local" : request.pool());
+    spec.mutable_disks()->add_blocks(request.disk_mib() * kMiB / kPageBytes);
+    if (const Result<> sound = wire::check_disks(spec.disks()); !sound) {
+      return refuse(Error::invalid, "{}", sound.error());
+    }
+  }
   const bool enrols = request.has_machine() && wire::is_running_domain_workload(request.workload());
   if (request.has_machine()) wire::note_domain_name(wire::name_in_xml(request.workload()), spec);
   const Members<Vm> earlier = model.vms_called(request.id());

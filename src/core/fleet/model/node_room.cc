@@ -1,9 +1,13 @@
 #include "core/fleet/model/node_room.h"
 
+#include "core/fleet/planner/layout.h"
+#include "wire/disks.h"
 #include "wire/regions.h"
 
 namespace ferry::fleet {
 namespace {
+
+constexpr uint64_t kMostPoolMib = uint64_t{1} << 40;  // so that no sum overflows
 
 wire::Seats seats_in(const wire::GuestReport& image) {
   wire::Seats seats;
@@ -22,6 +26,20 @@ const wire::GuestReport* find_seated(const wire::VmSpec& guest, const wire::Repo
 
 int64_t pooled_mib(const wire::VmSpec& guest, uint32_t page_kib) {
   return static_cast<int64_t>(wire::pooled_pages(guest.regions(), page_kib) * kPageBytes / kMiB);
+}
+
+// A host counts an arriving guest's disks itself once it has made their files.
+void add_pools(const Host& host, wire::NodeRoom& room) {
+  if (host.report->pools().empty()) return;
+  for (const wire::DiskPool& pool : host.report->pools()) {
+    room.disk_mib[label_of(pool.name())] =
+        static_cast<int64_t>(std::min(pool.free_mib(), kMostPoolMib));
+  }
+  for (const Migration* move : *host.migrations) {
+    if (move->destination == &host && move->status->needs_room) {
+      room.take(with_disks({}, move->spec.vm()));
+    }
+  }
 }
 
 }  // namespace
@@ -52,9 +70,17 @@ wire::Seats with_unbound_memory(wire::Seats seats, const wire::VmSpec& guest) {
   return seats;
 }
 
+wire::Seats with_disks(wire::Seats seats, const wire::VmSpec& guest) {
+  if (!guest.has_disks()) return seats;
+  const uint64_t mib = std::clamp<uint64_t>(wire::mib_of(guest.disks()), 1, kMostPoolMib);
+  seats.push_back({.pool = label_of(guest.disks().pool()), .disk_mib = static_cast<int64_t>(mib)});
+  return seats;
+}
+
 wire::NodeRoom node_room_of(const Host& host) {
   const wire::Report& report = *host.report;
   wire::NodeRoom room;
+  add_pools(host, room);
   if (report.nodes().empty()) return room;
   for (const wire::NodeShare& node : report.nodes()) {
     room.nodes.push_back(wire::to_seat(node).amounts);

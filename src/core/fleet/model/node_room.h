@@ -1,6 +1,6 @@
 #pragma once
 
-// What the hosts' reports say of room on their NUMA nodes.
+// What the hosts' reports say of room on their NUMA nodes, and in their pools of local disks.
 
 #include "core/fleet/model/model.h"
 #include "wire/seats.h"
@@ -13,6 +13,9 @@ wire::Seats seats_of(const wire::VmSpec& guest, const wire::Report& host);
 // Memory that is bound to no node needs a seat only where a pool holds some of a host's memory.
 bool has_a_pool(const wire::Report& host);
 wire::Seats with_unbound_memory(wire::Seats seats, const wire::VmSpec& guest);
+
+// Adds the seat of the guest's local disks, if it has any. It must be the last to be added.
+wire::Seats with_disks(wire::Seats seats, const wire::VmSpec& guest);
 
 // Less what is on its way there.
 wire::NodeRoom node_room_of(const Host& host);

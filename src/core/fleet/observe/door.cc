@@ -115,6 +115,8 @@ Result<> admit_report(wire::Report& report) {
   for (wire::MigrationReport& side : *report.mutable_migrations()) shorten(side);
   if (report.past().ends_size() > kLongestList) report.mutable_past()->clear_ends();
   if (report.deaths_size() > kLongestList) report.clear_deaths();
+  if (report.pools_size() > kLongestList) report.clear_pools();
+  if (report.disks_in_doubt_size() > kLongestList) report.clear_disks_in_doubt();
   report.clear_term_proof();
   report.clear_counters();
   wire::make_texts_plain(report);

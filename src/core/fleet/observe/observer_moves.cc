@@ -369,13 +369,21 @@ void Observer::note_figures(const Migration& migration, const wire::MigrationRep
   if (from_destination || !observed(*migration.destination).is_reachable()) {
     figures.set_paused_for_s(static_cast<double>(report.paused_for_ms()) / 1e3);
   }
-  if (report.data_pages() > 0) figures.set_bytes_total(to_bytes(report.data_pages()));
+  // Only a destination knows of the disks. All their rounds count, so that their work shows.
+  const double disk_bytes = to_bytes(report.disks().data_blocks());
+  if (!migration.spec.vm().has_disks()) {
+    if (report.data_pages() > 0) figures.set_bytes_total(to_bytes(report.data_pages()));
+  } else if (from_destination) {
+    const uint64_t pages =
+        report.data_pages() > 0 ? report.data_pages() : migration.spec.vm().pages();
+    figures.set_bytes_total(to_bytes(pages) + disk_bytes + to_bytes(report.disk_blocks_left()));
+  }
   if (!from_destination) {
     note_writes(progress, report);
     return note_pages_sent(progress, report, model_.now());
   }
 
-  const double bytes = to_bytes(report.data_pages_arrived());
+  const double bytes = to_bytes(report.data_pages_arrived()) + disk_bytes;
   // A new leader's first report of a move says nothing of when those pages came.
   const bool has_baseline = migration.intent->ours() || progress.sampled_bytes > 0;
   if (migration.intent->ours() && bytes > 0 && figures.copy_began_at() == 0 &&

@@ -206,6 +206,12 @@ std::string Judge::explain_state(const Host& host) const {
     return "it keeps the image of " + wire::name_of(image.spec()) +
            ", which is lost, until that is deleted";
   }
+  if (!host.report->disks_in_doubt().empty()) {
+    const wire::DiskMark& mark = host.report->disks_in_doubt(0);
+    return fmt::format(
+        "it may have the only true copy of the disks of {}, which were leaving for {}", mark.vm(),
+        mark.destination());
+  }
   if (host.report->guests_size() == 0) return "";
   return fmt::format("guests that need it: {}", host.report->guests_size());
 }
@@ -330,6 +336,15 @@ std::vector<Orders::Verdict> Judge::verdicts_for(const Host& host) const {
         model_.unix_time() < migration->status->ended_at) {  // by an earlier leader's clock
       verdicts.push_back(*completion);
     }
+  }
+  // A source that has rebooted has no image, but its disks' mark has the same lock.
+  for (const wire::DiskMark& mark : host.report->disks_in_doubt()) {
+    const Vm* vm = find(model_.vms(), mark.vm());
+    if (vm == nullptr || seen.quarantined) continue;
+    wire::GuestReport image;
+    image.set_leaving_by(mark.leaving_by());
+    image.set_lock(mark.lock());
+    if (const auto completion = completion_of(*vm, image)) verdicts.push_back(*completion);
   }
   for (const wire::MigrationReport& side : host.report->migrations()) {
     const auto verdict = verdict_for(host, side);
