@@ -43,6 +43,10 @@ These were argued, and not measured. [disks.md](../docs/internals/disks.md) desc
 - **The agent opens the files, and takes no descriptor from the guest.** A guest could pass an `O_PATH` descriptor of any file, and reopening it for direct reads would lend it the agent's rights.
 - **Each move gets a new folder.** So Ferry can overwrite only what it has made for that move. An aborted copy is not reused.
 
+## What checks it
+The Spin model, the tests under fake time and `./dev sim --disks` all drop unsynced writes at a loss of power. The lab's pools are in memory and drop none, so its runs show the marks and the bytes, but no missing sync.
+The simulator's disks are off by default, since no campaign has yet shown that its other checks allow for them. Without the flag its seeds draw as before.
+
 ## What real VMs still need
 - `ListDisks` in `ferry-qemu`, by dirty bitmaps on each disk's *file* node, also between the save and the freeze.
   - QEMU won't export the file under a qcow2. Merge its bitmap into a `null-co` node of exactly the file's size, and export that.

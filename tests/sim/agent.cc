@@ -44,6 +44,7 @@ host::State Agent::open_state() {
 
 void Agent::tick() {
   keep_link();
+  if (world_.has_disks && !world_.storming()) host_.obey(world_.disks.settlements(machine_.node));
   host_.tick();
   after(host::kTickInterval, [this] { tick(); });
 }
@@ -156,6 +157,12 @@ uint64_t Agent::pages_held() const {
   for (const auto& [key, guest] : host_.guests()) pages += guest->spec().pages();
   if (pages > machine_.memory_pages) world_.reach("waited for memory to be freed");
   return pages;
+}
+
+wire::PoolsView Agent::view_pools() const { return world_.disks.view(machine_.node); }
+
+void Agent::replace_mark(const wire::DiskMark& old, wire::DiskMark::State state) {
+  after(1ms, [this, old, state] { world_.disks.replace_mark(machine_.node, old, state); });
 }
 
 void Agent::on_exit(Guest& guest) {

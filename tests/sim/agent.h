@@ -36,6 +36,8 @@ class Agent final : public host::Machine {
   void save_outcome(const wire::Outcome& outcome) override;
   void erase_outcome(const std::string& id) override;
   uint64_t pages_held() const override;
+  wire::PoolsView view_pools() const override;
+  void replace_mark(const wire::DiskMark& old, wire::DiskMark::State state) override;
   Result<host::GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override;
   Result<host::GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override;
 

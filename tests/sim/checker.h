@@ -75,6 +75,7 @@ class Checker {
   size_t count_written_pages() const { return written_.size(); }
   void forget_written_pages() { written_.clear(); }
   bool knows(const std::string& vm) const { return vms_.contains(vm); }
+  bool is_deleted(const std::string& vm) const { return knows(vm) && vms_.at(vm).deleted; }
 
  private:
   struct Vm {

@@ -151,6 +151,7 @@ void Guest::run() {
   }
   run_ = Status::RUNNING;
   checker_.on_run(*this, steps_);
+  if (on_run) on_run();
   repeat_faults();
 }
 
@@ -205,6 +206,7 @@ void Guest::access(Vcpu& vcpu) {
   }
   ++steps_;
   checker_.on_read(*this, vcpu.page);
+  if (on_step) on_step();
   if (stage_.random.percent(stage_.mix.write_percent)) write(vcpu.page);
 }
 

@@ -109,6 +109,9 @@ class Guest final : public migration::SourceMemory {
   bool is_in_folder = false;  // its image and its control block have not been removed
   // Breaks the present agent's connection.
   Task hang_up;
+  // For its local disk, if it has one.
+  Task on_run;
+  Task on_step;
 
  private:
   struct Vcpu {

@@ -151,7 +151,10 @@ void Inbound::on_parcel(LaneId lane, Socket& socket, Parcel& parcel) {
   std::optional<Install> install;
   if (lane.is_probe())
     return step([&](Time now) { install = core_.on_frame(lane, parcel.frame, now); });
-  if (admit(lane, socket, [&](Time now) { install = core_.on_frame(lane, parcel.frame, now); })) {
+  const migration::DiskBytes blocks =
+      parcel.frame.message.pages().has_disk() ? Disks::to_bytes(parcel.pages) : nullptr;
+  const auto take = [&](Time now) { install = core_.on_frame(lane, parcel.frame, now, blocks); };
+  if (admit(lane, socket, take)) {
     if (!parcel.pages.empty()) world_.reach("stale pages at the destination");
   }
   if (!install) return;

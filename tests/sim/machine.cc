@@ -33,6 +33,7 @@ void Machine::power_off() {
     guest->process.kill();
   }
   guests.clear();
+  world_.disks.on_power_loss(node);
 }
 
 std::string Machine::hardware() const {

@@ -41,10 +41,10 @@ struct Totals {
 
 void report_failure(Totals& totals, uint64_t seed, Setup setup, const Violation& violation) {
   ++totals.failures;
-  fmt::print("FAILED [{}] {}\n  replay: ./dev sim --trace --seed {} --intruders {}{}{}{}\n",
+  fmt::print("FAILED [{}] {}\n  replay: ./dev sim --trace --seed {} --intruders {}{}{}{}{}\n",
              violation.check, violation.details, seed, setup.intruder_percent,
              setup.restores ? " --restores" : "", setup.grey ? " --grey" : "",
-             setup.policies ? " --policies" : "");
+             setup.policies ? " --policies" : "", setup.disks ? " --disks" : "");
   std::fflush(stdout);
 }
 
@@ -141,6 +141,7 @@ int main(int argc, char** argv) {
   app.add_flag("--grey", options.setup.grey, "Every run has a grey host, and no storm");
   app.add_flag("--policies", options.setup.policies,
                "Some runs have policies and selectors, and each roll's width is checked");
+  app.add_flag("--disks", options.setup.disks, "The first guests have local disks");
   app.add_option("--workers", options.workers, "How many run at once")
       ->check(CLI::Range(size_t{1}, ferry::sim::kMostWorkers));
   app.add_option("--most-failures", options.most_failures, "Stop after this many");

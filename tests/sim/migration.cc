@@ -65,6 +65,8 @@ void Migration::perform(migration::Effect& effect) {
     transmit(*send);
   } else if (auto* request = std::get_if<migration::AskGuest>(&effect)) {
     ask_guest(*request);
+  } else if (const auto* job = std::get_if<migration::DiskJob>(&effect)) {
+    start_disk_job(*job);
   } else if (const auto* fence = std::get_if<migration::Fence>(&effect)) {
     while (!lanes_.empty() && lanes_.begin()->first.epoch <= fence->epoch) {
       Socket* socket = lanes_.extract(lanes_.begin()).mapped();
@@ -107,6 +109,18 @@ void Migration::ask_guest(migration::AskGuest& request) {
   link->ask(std::move(request), [this](const migration::GuestAnswer& answer) {
     if (answer.kind == migration::GuestAnswer::Kind::kOverdue) world_.reach("guest overdue");
     step([&](Time) { side().on_guest_answer(answer); });
+  });
+}
+
+// Marks share a thread, so they keep their order. The agent may die before or after any job.
+void Migration::start_disk_job(const migration::DiskJob& job) {
+  const bool is_mark = job.kind == migration::DiskJob::Kind::kMark;
+  machine_.process.after(is_mark ? Duration(1ms) : world_.random.scale(10us, 20ms), [this, job] {
+    migration::DiskJob done = job;
+    world_.disks.carry_out(machine_.node, spec(), role(), record_, done);
+    machine_.process.after(world_.random.scale(10us, 5ms), [this, done] {
+      step([&](Time now) { side().on_disk_job(done, now); });
+    });
   });
 }
 

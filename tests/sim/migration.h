@@ -43,6 +43,7 @@ class Migration : public host::Migration {
   void receive(migration::LaneId lane, Socket& socket, Parcel& parcel);
   void ask_guest(migration::AskGuest& request);
   void transmit(migration::Send& send);
+  void start_disk_job(const migration::DiskJob& job);
   void finish(const wire::Outcome& outcome);
   void set_alarm(Time now);
 

@@ -51,6 +51,9 @@ struct Setup {
   // operator then errs in a few runs (journal/simulator-campaigns.md). Turn it on once that is
   // mended.
   bool policies = false;
+  // Gives the first guests local disks. It is off until a campaign has shown that the other checks
+  // allow for them (journal/local-disks.md).
+  bool disks = false;
 };
 
 // Thrown when a check fails. It ends the run.
@@ -67,6 +70,7 @@ struct Stage {
         tracing(setup.tracing),
         restores(setup.restores),
         checks_widths(setup.policies),
+        has_disks(setup.disks),
         forwarding(seed % 3 == 0) {}
 
   void reach(Path path) {
@@ -86,6 +90,7 @@ struct Stage {
   const bool tracing;
   const bool restores;
   const bool checks_widths;
+  const bool has_disks;
   const bool forwarding;  // agents forward each other's lanes
   Scheduler scheduler;
   PathCounts paths{};

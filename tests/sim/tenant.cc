@@ -31,6 +31,7 @@ Result<> Tenant::launch() {
   const bool written = machine_.write([&] {
     guest_.is_in_folder = true;
     machine_.guests[{spec().vm(), guest_.generation}] = &guest_;
+    world_.disks.on_launch(guest_, arrived_by());
     if (workload().empty()) return world_.checker.on_incoming(guest_);
     world_.trace("{} is created, with {} pages", guest_.name(), spec().pages());
     guest_.boot();

@@ -43,6 +43,10 @@ void World::place_guests() {
                                       : random.between(1, kMostPages));
     spec.set_vcpus(random.between(1, 3));
     spec.set_huge_pages(random.percent(50));
+    if (has_disks) {
+      spec.mutable_disks()->set_pool("local");
+      spec.mutable_disks()->add_blocks(random.between(1, kMostPages));
+    }
     random.pick(machines).agent->host().obey(orders);
   }
 }

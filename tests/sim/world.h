@@ -2,6 +2,7 @@
 
 #include "tests/sim/checker.h"
 #include "tests/sim/conduct.h"
+#include "tests/sim/disks.h"
 #include "tests/sim/fault_injector.h"
 #include "tests/sim/grey_hosts.h"
 #include "tests/sim/liar.h"
@@ -34,6 +35,7 @@ struct World : Stage {
   const Node store_node = mix.hosts + mix.controllers;
   Network network{*this};
   Checker checker{*this};
+  Disks disks{*this};
   Store store;
   std::deque<Machine> machines;
   std::deque<Controller> controllers;
