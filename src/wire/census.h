@@ -16,6 +16,13 @@ constexpr int kMostIdentities = 1024;
 constexpr const char* kOutsideFerry =
     "it is not under Ferry until its next start, or until `virsh migrate` brings it here";
 
+// Why a guest has ended whose VM an operator has taken from Ferry. Hosts and leaders look for these
+// very words.
+constexpr const char* kReleased = "it was released, and libvirt runs it without Ferry";
+
+// In place of a new guest's XML, this awaits the domain of its name that libvirt is restoring.
+constexpr const char* kRestoringDomain = "<restoring-domain/>";
+
 // The guest stands for a domain that has yet to come under Ferry. Nothing is wrong with it.
 bool is_enrolled(const GuestCondition& condition);
 

@@ -16,6 +16,9 @@ enum class Feature {
   kStandIns,           // a controller leaves alone the concerns that another announces for it
   kLossLimits,         // a source keeps a move's `never_split` and `max_lost_ms`
   kLocalDisks,         // a leader counts the room in pools, and an agent moves local disks
+  kReleases,           // a leader or an agent leaves a running VM to libvirt
+  kFindsDomains,       // an agent enrols a domain though it is cordoned, and awaits a restore
+  kOrchestrators,      // a leader waits for an orchestrator's approval, and heeds a token's host
   kEnd,
 };
 static_assert(static_cast<int>(Feature::kEnd) < 64);

@@ -17,8 +17,9 @@ class NodeShare;
 constexpr uint32_t kAnyNode = UINT32_MAX;
 constexpr int kMostHostNodes = 64;
 
-// A guest does not use shared CPUs up, and a CPU that is free will do for one.
-enum Resource { kPlainMib, kPoolMib, kGiantPoolMib, kCpus, kSharedCpus, kResources };
+// A guest does not use shared CPUs up, and a CPU that is free will do for one. vCPUs are
+// counted for the whole host, in a seat that has nothing else.
+enum Resource { kPlainMib, kPoolMib, kGiantPoolMib, kCpus, kSharedCpus, kVcpus, kResources };
 using Amounts = std::array<int64_t, kResources>;
 
 // What a guest takes of one node. Its seats are on different nodes, on every host. A seat that
@@ -44,6 +45,7 @@ struct NodeRoom {
   std::vector<Amounts> nodes;
   Amounts taken_anywhere{};
   std::map<uint64_t, int64_t> disk_mib{};  // by Seat::pool
+  std::optional<int64_t> free_vcpus{};  // if the host has a limit
 
   // The same seats on this host, if they fit. Each keeps its node's place if all can, and otherwise
   // prefers the node with the most memory.

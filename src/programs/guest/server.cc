@@ -116,6 +116,7 @@ Result<> Server::obey(const Command& command, Connection& connection) {
       return list_disk(command.list_disks(), connection);
     case Command::kSample:  // the model keeps its accessed bits all the time
     case Command::kDescribe:
+    case Command::kRelease:
     case Command::COMMAND_NOT_SET:
       break;
   }

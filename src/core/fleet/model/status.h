@@ -61,6 +61,7 @@ struct HostStatus {
   Stamp as_of = 0;         // the orders that it has answered; 0 = not heard in this term
 
   uint64_t used_pages = 0;     // including the guests that are on their way there
+  uint32_t used_vcpus = 0;     // of those guests
   std::vector<Label> labels;   // anti-affinity labels, of the same guests
   std::vector<Label> members;  // those of the living guests that are placed here, heard or not
 

@@ -95,6 +95,8 @@ struct Layout {
     bool has_failed = false;      // in its job, or was skipped
     uint64_t used_pages = 0;      // with what is on its way here; a rehearsal does not update it
     double emptying_for_s = 0;    // as far as this leader has seen
+    uint32_t cpus = 0;            // 0 = unknown
+    uint32_t used_vcpus = 0;      // with what is on its way here
   };
 
   // A guest that a job has yet to move.
@@ -124,6 +126,7 @@ struct Layout {
     uint64_t id = 0;
     bool awaits_its_step = false;  // of its job's course (course.h)
     double written_mbit = 0;       // how fast it writes, if it will be pre-copied; 0 = unknown
+    uint32_t vcpus = 0;
 
     Risk risk_at(Index other) const {
       const auto found = std::ranges::find(tried, other, &std::pair<Index, Risk>::first);
