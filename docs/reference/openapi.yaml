@@ -237,6 +237,14 @@ paths:
       responses:
         "200": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{id}/release:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Leave a running real VM to plain libvirt. It needs an admin's token.
+      description: Poll the guest while it is `releasing`. It is then `released`, or has a `release_failure`. If neither, its leader has changed, so ask again.
+      responses:
+        "202": {description: The guest, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{id}/labels:
     parameters: [{$ref: "#/components/parameters/id"}]
     post:
@@ -601,6 +609,10 @@ components:
             ended_at: {type: number}
         id: {type: string, description: "Its name, which is only a label"}
         uid: {type: string, description: "Unique, and the same for all of its life"}
+        uuid: {type: string, description: "libvirt's, once its host has listed the domain"}
+        released: {type: boolean, description: "It is `shut_down` only for Ferry: its VM was left running"}
+        releasing: {type: boolean}
+        release_failure: {type: string, description: Why its last release failed}
         name_conflict: {type: boolean, description: Another guest of its cell has the same name}
         only_in_store: {type: boolean, description: "Only in the answer to a change of labels, if its host is away or has not put them on its disk within a second. They hold, and other hosts soon keep them for one that is away"}
         moved_by: {type: array, items: {type: string}, description: "While it is lost or presumed lost: the latest jobs that had moved it"}

@@ -55,6 +55,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 ## Fixed (754)
 ## Fixed (766)
 ## Fixed (767)
+## Fixed (764)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -582,6 +583,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-unwatched-end-is-a-loss](libvirt-unwatched-end-is-a-loss.md) | an enrolled VM that was shut down while it had no `ferry-qemu` was called lost |
 | [libvirt-valid-domains-are-misread](libvirt-valid-domains-are-misread.md) | domains that libvirt takes were refused, for false reasons |
 | [libvirt-vm-arrives-with-a-disk-error](libvirt-vm-arrives-with-a-disk-error.md) | a VM that moved while its storage was full stayed stopped, and was shown as running |
+| [libvirt-vm-cannot-leave-ferry](libvirt-vm-cannot-leave-ferry.md) | no command released a running VM, and one that libvirt had migrated could not be enrolled again |
 | [libvirt-waiting-backup-keeps-a-vm-stopped](libvirt-waiting-backup-keeps-a-vm-stopped.md) | an enrolled VM stayed stopped after an abort for as long as a backup lasted |
 | [libvirt-waiting-command-kills-an-enrolled-vm](libvirt-waiting-command-kills-an-enrolled-vm.md) | a command that waited in a handover ended an enrolled VM's QEMU |
 | [libvirt-waiting-command](libvirt-waiting-command.md) | a command that had waited out a refused handover ended the VM, or left its definition on an old disk |

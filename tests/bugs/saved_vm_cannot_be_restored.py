@@ -7,7 +7,6 @@
     enrolled  (with `twin`) it was enrolled as it ran, and has not moved
 """
 
-import shutil
 import sys
 from pathlib import Path
 
@@ -17,7 +16,6 @@ from libvirt_rig import run
 from small_vms import Rack, new_disk, one_line
 
 from tests.integration.rigs.real_vms import STORAGE
-from tests.lab import system
 from tests.lab.linux.domain import disk_xml, domain_xml
 
 FILE = STORAGE / "saved" if "file" in sys.argv else None
@@ -27,11 +25,7 @@ REFUSAL = "is Ferry's domain, and may be running on another host"
 
 def check():
     a, b = (rack := Rack()).all
-    for host in rack.all:
-        (hooks := host.libvirt.folder / "etc/libvirt/hooks/qemu.d").mkdir(parents=True)
-        shutil.copy(system.REPOSITORY / "deploy/libvirt/qemu-hook", hooks)
-        host.libvirt.kill()
-        host.libvirt.start()
+    rack.install_hooks()
     virsh = lambda command, *words: b.libvirt.virsh(command, "web", *words)
     restore = lambda: b.libvirt.virsh("restore", FILE) if FILE else virsh("start")
     is_kept = (b.libvirt.folder / KEPT.relative_to("/")).exists

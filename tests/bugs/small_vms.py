@@ -1,6 +1,7 @@
 """What the scripts beside this file share: one rack whose hosts have a libvirtd each, and tiny VMs."""
 
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -9,6 +10,7 @@ from fleet import Fleet, until, within
 from libvirt_rig import boot_sector
 
 from tests.integration.rigs.real_vms import STORAGE
+from tests.lab import system
 
 
 CONTROL = "control" in sys.argv
@@ -40,6 +42,19 @@ class Rack(Fleet):
             host.flags["vm-folders"] += f",{STORAGE}"
             host.flags["vm-devices"] = devices
         self.start()
+
+    def install_hooks(self):
+        """Gives each libvirtd the package's hook."""
+        for host in self.all:
+            (hooks := host.libvirt.folder / "etc/libvirt/hooks/qemu.d").mkdir(parents=True)
+            shutil.copy(system.REPOSITORY / "deploy/libvirt/qemu-hook", hooks)
+            host.libvirt.kill()
+            host.libvirt.start()
+
+    def virsh_migrate(self, name, here, there):
+        options = "--live", "--persistent", "--undefinesource", "--unsafe"
+        ends = there.libvirt.uri, f"tcp://{there.place.address}"
+        return here.libvirt.virsh("migrate", *options, name, *ends)
 
     def file(self, text):
         (path := STORAGE / f"{time.time_ns()}.xml").write_text(text)

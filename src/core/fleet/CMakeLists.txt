@@ -22,6 +22,7 @@ ferry_library(ferry_fleet
   jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/steering.cc jobs/commands.cc
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
   jobs/older_leaders.cc jobs/objection.cc jobs/rejected.cc model/unknown_domains.cc
+  jobs/domains.cc
   model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc
   jobs/doubts.cc jobs/canaries.cc
   jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
@@ -58,6 +59,7 @@ ferry_test(fleet_test
   planner/placement_test.cc planner/node_rooms_test.cc planner/disk_pools_test.cc
   planner/planner_test.cc planner/full_cells_test.cc
   timing/spread_test.cc timing/timing_test.cc
+  jobs/domains_test.cc
   cell_test.cc
   LINKS ferry_fleet_testing)
 target_compile_definitions(fleet_test PRIVATE FERRY_DOCS="${PROJECT_SOURCE_DIR}/docs")

@@ -5,4 +5,5 @@ ferry_library(ferry_host
 
 ferry_test(host_test host_guests_test.cc host_migrations_test.cc host_test.cc past_test.cc supervisor_test.cc
   census_taker_test.cc disk_copies_test.cc host_deletion_test.cc host_memory_test.cc offered_domains_test.cc seating_test.cc
+  host_release_test.cc
   LINKS ferry_host)

@@ -135,6 +135,10 @@ class Guest {
   // Starts a check of the guest's memory. `on_verified` is called later with the result.
   virtual Result<> verify(OnVerified on_verified) = 0;
   virtual void kill() = 0;
+  // Asks its process to leave its VM to libvirt. Once that says that it has, let_go() ends the
+  // process and spares the VM.
+  virtual void ask_to_release() {}
+  virtual void let_go() {}
   // Asks its hypervisor to close its disks and end. False if there is none that could.
   virtual bool ask_to_end() { return false; }
   virtual bool has_hypervisor() const { return false; }

@@ -58,6 +58,7 @@ void Host::obey(const wire::Orders& orders) {
   for (const auto& order : orders.settle_disks()) {
     if (const Result<> taken = disk_copies_.settle(order); !taken) refuse_order(taken.error());
   }
+  for (const auto& order : orders.release()) release(order);
   for (const auto& order : orders.create()) create(order);
   for (const auto& order : orders.verify()) verify(order);
   for (const auto& order : orders.migrate()) migrate(order, orders.leaders_date());

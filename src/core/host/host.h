@@ -83,6 +83,7 @@ class Host {
   bool is_freeing_memory() const;
   void turn_away(const GuestPtr& guest, const wire::Reason& reason);
   void remove(const wire::Orders::Delete& order);
+  void release(const wire::Orders::Delete& order);
   bool finish_deletion(const GuestPtr& guest);
   void verify(const wire::Orders::Verify& order);
   void supervise(const GuestPtr& guest);

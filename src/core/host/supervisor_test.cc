@@ -346,5 +346,24 @@ TEST_F(SupervisorTest, RefusesAStopFromAGuestThatHasStoppedTrackingItsWrites) {
   EXPECT_EQ(answers.at(1).text, "it no longer tracks its writes");
 }
 
+TEST_F(SupervisorTest, ARefusedReleaseIsShownForAWhileAndNotRepeatedMeanwhile) {
+  attach(Status::RUNNING);
+  supervisor->release();
+  ASSERT_EQ(next(), Command::kRelease);
+  says(Status::RUNNING, "libvirt is busy");
+  supervisor->release();
+  EXPECT_EQ(next(), Command::COMMAND_NOT_SET);
+  EXPECT_EQ(supervisor->condition().release_refusal(), "libvirt is busy");
+  wait(Supervisor::kRefusalTicks + 1);
+  EXPECT_EQ(supervisor->condition().release_refusal(), "");
+}
+
+TEST_F(SupervisorTest, AnOfferOvertakesARelease) {
+  attach(Status::RUNNING);
+  supervisor->release();
+  outbound.phase = SourcePhase::kOffered;
+  EXPECT_NE(next(), Command::kRelease);
+}
+
 }  // namespace
 }  // namespace ferry::host

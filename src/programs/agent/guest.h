@@ -38,6 +38,8 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   Result<> launch() override;
   Result<> verify(OnVerified on_verified) override;
   void kill() override;
+  void ask_to_release() override;
+  void let_go() override;
   bool ask_to_end() override;
   bool has_hypervisor() const override { return hypervisor() != 0; }
   pid_t hypervisor() const;  // zero for a model, and once QEMU has ended

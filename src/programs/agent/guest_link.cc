@@ -74,6 +74,12 @@ void GuestLink::stop_tracking() {
   reply_later(work());
 }
 
+void GuestLink::release() {
+  const MutexLock lock(mutex_);
+  supervisor_.release();
+  reply_later(work());
+}
+
 void GuestLink::check_records() {
   if (!records_.take_change()) return;
   const MutexLock lock(mutex_);

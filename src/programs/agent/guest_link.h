@@ -33,6 +33,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   // `reply` is never called from inside this call, so the caller may hold a lock that it needs.
   void ask(migration::AskGuest request, host::Supervisor::Reply reply);
   void stop_tracking();
+  void release();
   // For each message from a source. With its Load the guest is told how the two clocks differ.
   void note_sources_date(const wire::LaneMessage& message);
   // A migration calls this after every step, in case the step has changed its record.

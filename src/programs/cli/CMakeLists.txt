@@ -17,6 +17,7 @@ target_compile_options(ferry_commands PRIVATE -O0)
 ferry_program(ferry main.cc
   commands/complete.cc commands/doctor.cc commands/events.cc commands/hosts.cc commands/jobs.cc
   commands/enrol.cc commands/job_report.cc commands/readiness.cc
+  commands/release.cc
   commands/keys.cc commands/migrations.cc commands/plan.cc commands/status.cc commands/submit.cc
   commands/vms.cc commands/watch.cc
   LINKS ferry_commands ferry_forecast)

@@ -40,6 +40,7 @@ Exit run_program(int argc, char** argv) {
   add_vm_commands(root);
   add_enrol_commands(root);
   add_readiness_command(root);
+  add_release_command(root);
   add_events_command(root);
   add_doctor_command(root);
   add_plan_commands(root);

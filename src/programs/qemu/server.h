@@ -54,6 +54,7 @@ class Server {
   uint64_t accepted_ = 0;
   const Fd task_added_;
   std::atomic<uint64_t> agent_ = 0;  // the newest connection that has tried to change anything
+  std::atomic<bool> is_released_ = false;
   Mutex mutex_;
   std::deque<Task> tasks_ FERRY_GUARDED_BY(mutex_);
 };

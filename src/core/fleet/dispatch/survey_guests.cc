@@ -34,7 +34,8 @@ bool is_movable(const Model& model, const Vm& vm) {
     return report.role() == wire::SOURCE && report.spec().vm().vm() == vm.id;
   };
   return vm.status->runs_whole && vm.status->state != api::Vm::shut_down &&
-         !vm.status->verification.pending() && model.now() >= vm.attempts->retry_at &&
+         !vm.status->verification.pending() && !vm.intent->releases_until &&
+         model.now() >= vm.attempts->retry_at &&
          std::ranges::none_of(vm.host().report->migrations(), still_offered);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "core/fleet/jobs/domains.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/unmovable.h"
 
@@ -92,7 +93,12 @@ void add_blocked_hosts(const Model& model, const api::JobRequest& request, api::
     }
     for (const wire::Census::Domain& domain : host.report->census().domains()) {
       entry.set_vm(domain.name());
-      entry.set_reason(fmt::format("it is a domain on {} that Ferry does not know", id));
+      const bool is_stray = guest_of_stray(model, host, domain) != nullptr;
+      entry.set_fits_nowhere(!is_stray);
+      entry.set_reason(
+          is_stray
+              ? fmt::format("it runs on {} outside Ferry, and the job would enrol it again", id)
+              : fmt::format("it is a domain on {} that Ferry does not know", id));
       *plan.add_unplaced() = entry;
     }
   }

@@ -4,6 +4,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "core/fleet/dispatch/dry_run.h"
+#include "core/fleet/jobs/domains.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
@@ -231,6 +232,16 @@ void inherit(const wire::VmSpec& old, const api::VmRequest& request, wire::VmSpe
   spec.set_restarted_as(old.restarted_as());
 }
 
+// Unless a running domain is enrolled, its UUID is learned once it runs.
+void note_domain(VmIntent& intent, const api::VmRequest& request, const Host& host, bool enrols) {
+  intent.was_released = false;
+  intent.release_failure.clear();
+  intent.domain_uuid = enrols ? wire::uuid_in(host.report->census(), request.id()) : "";
+  if (wire::is_running_domain_workload(request.workload())) {
+    intent.owners_stay = request.workload() == wire::running_domain_workload(/*owners_stay=*/true);
+  }
+}
+
 Reply create(Model& model, const api::VmRequest& request) {
   if (!is_valid_name(request.id())) {
     return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-', '_' or '.'");
@@ -265,9 +276,13 @@ Reply create(Model& model, const api::VmRequest& request) {
   if (request.has_machine()) wire::note_domain_name(wire::name_in_xml(request.workload()), spec);
   const Members<Vm> earlier = model.vms_called(request.id());
   const Vm* again = find(model.vms(), request.uid());
-  // A domain runs though its guest has shut down, as after `virsh snapshot-revert`.
+  // A domain runs though its guest has shut down, as after `virsh snapshot-revert` or `migrate`.
+  const Host* named = find(model.hosts(), request.host());
   for (const Vm* first : earlier) {
-    if (enrols && request.uid().empty() && is_off_on(*first, request.host())) again = first;
+    if (enrols && request.uid().empty() && first->spec->has_machine() && is_off(*first) &&
+        named != nullptr && (&first->host() == named || has_domain_of(*named, *first))) {
+      again = first;
+    }
   }
   if (again != nullptr || !request.uid().empty()) {
     if (again == nullptr || again->name() != request.id()) {
@@ -313,8 +328,8 @@ Reply create(Model& model, const api::VmRequest& request) {
   }
 
   if (again) spec.set_restarted_as(again->status->recorded.generation + 1);
-  const Host* host = request.host().empty() ? roomiest_host(model, spec, request.workload())
-                                            : find(model.hosts(), request.host());
+  const Host* host =
+      request.host().empty() ? roomiest_host(model, spec, request.workload()) : named;
   if (host == nullptr) {
     return request.host().empty()
                ? refuse(Error::impossible, "no host in service can take {}{}", request.id(),
@@ -345,6 +360,7 @@ Reply create(Model& model, const api::VmRequest& request) {
     VmIntent& intent = model.edit(*again);
     intent.wish = Wish::kCreate;
     intent.workload = request.workload();
+    note_domain(intent, request, *host, enrols);
     if (!request.labels().empty()) date_labels(model, *again);
     return show(model, *again);
   }
@@ -352,6 +368,7 @@ Reply create(Model& model, const api::VmRequest& request) {
   const Vm& vm = Observer(model).expect_guest(spec, *host);
   model.edit(vm) = {.wish = Wish::kCreate, .workload = request.workload()};
   model.edit(vm).grant_key = model.leadership.random() | 1;
+  note_domain(model.edit(vm), request, *host, enrols);
   return show(model, vm);
 }
 
@@ -539,6 +556,8 @@ Reply carry_out(Model& model, const Command& command) {
       return with_vm(model, command.label_vm().vm(), relabel, command.label_vm());
     case Command::kDeleteVm:
       return with_vm(model, command.delete_vm(), destroy);
+    case Command::kReleaseVm:
+      return with_vm(model, command.release_vm(), release);
     case Command::kSettleVm:
       return with_vm(model, command.settle_vm().vm(), settle, command.settle_vm().host());
     case Command::kCordonHost:
@@ -551,6 +570,10 @@ Reply carry_out(Model& model, const Command& command) {
       return with_host(model, command.declare_dead().host(), [&](Model&, const Host& host) {
         return declare_dead(model, host, command.declare_dead().incarnation());
       });
+    case Command::kShowOffer:
+    case Command::kApproveMigration:
+    case Command::kRefuseMigration:
+      break;
     case Command::kNoteRefusal:
       return {};
     case Command::COMMAND_NOT_SET:

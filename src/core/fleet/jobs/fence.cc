@@ -47,6 +47,8 @@ Subjects subjects_of(const Model& model, const Command& command) {
       return guest(model, command.label_vm().vm());
     case Command::kDeleteVm:
       return guest(model, command.delete_vm());
+    case Command::kReleaseVm:
+      return guest(model, command.release_vm());
     case Command::kSettleVm:
       return guest(model, command.settle_vm().vm());
     case Command::kCordonHost:

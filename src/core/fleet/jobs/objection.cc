@@ -1,5 +1,6 @@
 #include "core/fleet/jobs/objection.h"
 
+#include "core/fleet/jobs/domains.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/model/node_room.h"
 #include "wire/domain_names.h"
@@ -24,9 +25,10 @@ bool has_failed_for_good(const Vm& vm) {
 
 std::string objection(const Model& model, const Host& host, const wire::VmSpec& spec) {
   if (!host.status->reachable) return "is unreachable";
-  if (!host.status->takes_guests) return "is not in service";
-  if (!may_receive(model, host, nullptr)) return "has a patch that is in doubt";
   const uint64_t its_own = wire::pages_of(host.report->census(), spec);
+  const bool is_found_again = its_own > 0 && spec.restarted_as() > 0 && may_enrol_again(host);
+  if (!is_found_again && !host.status->takes_guests) return "is not in service";
+  if (!is_found_again && !may_receive(model, host, nullptr)) return "has a patch that is in doubt";
   if (!wire::has_memory_of(host.report->census(), spec) &&
       host.status->used_pages + spec.pages() > host.status->recorded.memory_pages + its_own) {
     return "has no room";

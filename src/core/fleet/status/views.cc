@@ -260,6 +260,10 @@ api::Vm view_of(const Model& model, const Vm& vm) {
   view.set_reboots(condition.reboots());
   view.set_suspended(condition.suspended());
   view.set_enrolled(status.enrolled);
+  view.set_uuid(vm.intent->domain_uuid);
+  if (vm.intent->was_released) view.set_released(true);
+  if (vm.intent->releases_until) view.set_releasing(true);
+  view.set_release_failure(vm.intent->release_failure);
   view.set_foreign_qemu(condition.foreign_ram());
   if (const auto why = own_no_hybrid(condition, spec);
       why && (condition.has_machine() || condition.foreign_ram())) {

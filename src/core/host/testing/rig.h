@@ -52,6 +52,8 @@ struct FakeGuest final : Guest {
     return {};
   }
   void kill() override { actions.push_back("kill"); }
+  void ask_to_release() override { actions.push_back("ask to release"); }
+  void let_go() override { actions.push_back("let go"); }
   bool ask_to_end() override {
     if (has_qemu) actions.push_back("ask to end");
     return has_qemu;

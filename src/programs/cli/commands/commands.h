@@ -10,6 +10,7 @@ void add_host_commands(Command& program);
 void add_vm_commands(Command& program);
 void add_enrol_commands(Command& program);
 void add_readiness_command(Command& program);
+void add_release_command(Command& program);
 void add_migration_commands(Command& program);
 void add_job_commands(Command& program);
 void add_job_report_command(Command& jobs);

@@ -24,6 +24,13 @@ struct Route {
   const google::protobuf::EnumDescriptor* states = nullptr;
 };
 
+// An older leader would not know the command.
+Handler needing(wire::Feature feature, Handler handler) {
+  return [feature, handler = std::move(handler)](const CallPtr& call) {
+    if (!refuses_new_key(*call, call->route, feature)) handler(call);
+  };
+}
+
 const std::vector<Route>& routes() {
   using api::Command;
   static const std::vector<Route> table{
@@ -57,6 +64,8 @@ const std::vector<Route>& routes() {
       {"DELETE", "/v1/vms/{id}", order(Command::kDeleteVm, 202, Role::kAdmin)},
       {"POST", "/v1/vms/{id}/settle", order(Command::kSettleVm, 200, Role::kAdmin)},
       {"POST", "/v1/vms/{id}/labels", order(Command::kLabelVm)},
+      {"POST", "/v1/vms/{id}/release",
+       needing(wire::Feature::kReleases, order(Command::kReleaseVm, 202, Role::kAdmin))},
       {"POST", "/v1/vms/{id}/verify", order(Command::kVerifyVm, 202)},
       {"GET",
        "/v1/migrations",

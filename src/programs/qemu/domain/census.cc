@@ -92,9 +92,10 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
     wire::Census::Domain& entry = *census.add_domains();
     entry.set_name(wire::name_in_census(::virDomainGetName(domain.get())));
     entry.set_pages(xml.child("domain").child("memory").text().as_ullong() / (kPageBytes / kKiB));
+    entry.set_is_released(is_released(*text));
     entry.set_under_ferry(
         (select_one(xml, "domain/devices/emulator").ends_with("/ferry-emulator") &&
-         !own_ram::is_used_despite_emulator(host, entry.name())) ||
+         !entry.is_released() && !own_ram::is_used_despite_emulator(host, entry.name())) ||
         std::ranges::count(leaving, entry.name()) > 0);
     entry.set_has_migrated_in(!entry.under_ferry() && runs_since_a_migration(domain));
     subjects[::virDomainGetName(domain.get())] = {

@@ -18,6 +18,7 @@
 #include "programs/qemu/domain/departed_tpms.h"
 #include "programs/qemu/domain/leftovers.h"
 #include "programs/qemu/domain/own_ram.h"
+#include "programs/qemu/domain/release.h"
 #include "wire/machine.h"
 
 namespace ferry::qemu {
@@ -319,6 +320,30 @@ void Domain::leave_defined() {
   }
 }
 
+// A look that came later would put ferry-emulator back into the definition.
+Result<> Domain::release() {
+  // A VM that can't move may still be released.
+  if (const Result<Description> seen = describe();
+      !seen && seen.error() == libvirt::kDoesNotAnswer) {
+    return fail(seen.error());
+  }
+  const MutexLock looking(looking_);
+  {
+    const MutexLock lock(mutex_);
+    if (!ours_ || may_owe_definition_) return fail("libvirt has yet to get its definition");
+  }
+  const Result<libvirt::Handle> domain = finder()();
+  if (!domain) return fail(domain.error());
+  Result<> done = release::hand_to_libvirt(*domain);
+  is_released_ = done.has_value();
+  if (!done) {
+    const MutexLock lock(mutex_);
+    ++asked_;  // so that the definition is mended at once
+    changed_.notify_all();
+  }
+  return done;
+}
+
 std::function<Result<libvirt::Handle>()> Domain::finder() const {
   return [uri = host_.libvirt, name = identity_.vm.value] { return libvirt::find(uri, name); };
 }
@@ -355,7 +380,10 @@ void Domain::watch() {
     const bool ours = ours_;
     const bool is_locked = is_locked_;
     before.unlock();
+    MutexLock looking(looking_);
+    if (is_released_) return;
     Result<Description> found = look(ours, is_locked);
+    looking.unlock();
     if (found) latest_digest_ = found->digest();
 
     MutexLock lock(mutex_);

@@ -33,7 +33,7 @@ constexpr const char* kChangedSinceOffer = "the domain has changed since the mov
 // that, libvirt forgets the domain when its QEMU ends, however that comes about.
 //
 // libvirtd may be down or hung, so a thread of its own makes the calls, and repeats those that
-// fail. That thread never ends, so the object must last as long as the process.
+// fail. Only a release ends that thread, so the object must last as long as the process.
 class Domain {
  public:
   static constexpr Duration kPatience = 4s;  // an agent gives a Describe five, and a Stop nine
@@ -91,6 +91,8 @@ class Domain {
   void keep();
   // The same for a VM that has ended here, but waits a few seconds for it if need be.
   void leave_defined();
+  // See release.h. The thread then ends. This waits if libvirtd begins to hang meanwhile.
+  Result<> release();
   // Looks the domain up, on any thread. That waits for as long as libvirtd hangs.
   std::function<Result<libvirt::Handle>()> finder() const;
   // Whether libvirt says that it has no such domain. That waits likewise.
@@ -131,7 +133,7 @@ class Domain {
 
   Result<Description> describe_for_handover(bool is_locked);
   bool was_offered_with(const char* flag) const;
-  [[noreturn]] void watch();
+  void watch();
   Result<> end_arrival();
   Result<Description> look(bool ours, bool is_locked);
 
@@ -198,6 +200,9 @@ class Domain {
   ChangeGuard guard_;       // likewise
   ArrivalJob arrival_;      // the thread only ends it
   ArrivalFlush flush_;
+
+  Mutex looking_;  // held for each look, and taken before `mutex_`
+  bool is_released_ FERRY_GUARDED_BY(looking_) = false;
 
   mutable Mutex mutex_;
   std::condition_variable_any changed_;

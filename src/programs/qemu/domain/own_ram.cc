@@ -131,8 +131,12 @@ bool is_used_despite_emulator(const HostSettings& host, const std::string& domai
 }
 
 bool is_used_by(const HostSettings& host, const std::string& live_xml) {
-  return !is_under_ferry(live_xml) ||
-         is_used_despite_emulator(host, select_one(parse_xml(live_xml), "domain/name"));
+  return is_released(live_xml) || !is_in_an_image(host, live_xml);
+}
+
+bool is_in_an_image(const HostSettings& host, const std::string& live_xml) {
+  return is_under_ferry(live_xml) &&
+         !is_used_despite_emulator(host, select_one(parse_xml(live_xml), "domain/name"));
 }
 
 void serve(const HostSettings& host, const std::string& domain, unsigned id) {

@@ -24,6 +24,8 @@ void withdraw(const std::string& domain);
 // whose XML names ferry-emulator.
 bool is_used_despite_emulator(const HostSettings& host, const std::string& domain);
 bool is_used_by(const HostSettings& host, const std::string& live_xml);
+// Whether a ferry-qemu gave it its RAM. That is the domain's own once it has been released.
+bool is_in_an_image(const HostSettings& host, const std::string& live_xml);
 // The keeper's whole work. `id` is libvirt's for the domain as it was allowed.
 void serve(const HostSettings& host, const std::string& domain, unsigned id);
 

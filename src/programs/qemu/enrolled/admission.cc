@@ -2,6 +2,7 @@
 
 #include "programs/qemu/checks/local_paths.h"
 #include "programs/qemu/domain/own_ram.h"
+#include "programs/qemu/domain/release.h"
 #include "programs/qemu/enrolled/disk_owners.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
 
@@ -24,6 +25,13 @@ void allow_reverts(const Domain& domain, const std::string& name) {
   std::ignore = own_ram::allow(keeper, domain.host(), name);  // it may have one already
 }
 
+Result<> forget_release(const Domain& domain) {
+  const Result<libvirt::Handle> found = domain.finder()();
+  const Result<std::string> live = found ? libvirt::live_xml(*found) : fail(found.error());
+  if (!live) return fail(live.error());
+  return is_released(*live) ? release::remove_mark(*found) : Result<>();
+}
+
 }  // namespace
 
 Result<Description> describe_candidate(const HostSettings& host, const libvirt::Handle& domain) {
@@ -33,6 +41,9 @@ Result<Description> describe_candidate(const HostSettings& host, const libvirt::
   const Result<std::string> live = libvirt::live_xml(domain);
   if (!live) return fail(live.error());
   if (!own_ram::is_used_by(host, *live)) return fail("the domain is another guest's");
+  if (is_released(*live) && own_ram::is_in_an_image(host, *live)) {
+    return fail("it was released from a QEMU that Ferry had started: migrate or restart it first");
+  }
   // A libvirtd that starts in a handover finds no definition, and goes by the live domain.
   if (has_erasable_tpm(*live)) {
     return fail(
@@ -73,6 +84,7 @@ Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, D
   const Result<memory::ForeignLayout> layout =
       ForeignQemu::enrol(monitor, identity.shape.pages, *local);
   if (!layout) return fail(layout.error());
+  if (const Result<> ours = forget_release(domain); !ours) return fail(ours.error());
   const Notes notes{.enrolled_at_ns = guest::unix_time_ns(),
                     .owners_stay = owners_stay,
                     .log_kind = ForeignQemu::log_kind(monitor, static_cast<pid_t>(layout->pid))};

@@ -474,6 +474,13 @@ Result<> EnrolledVm::track(const wire::GuestCommand::Track& command) {
   return done;
 }
 
+Result<> EnrolledVm::release() {
+  if (has_shut_down()) return fail(kShutDown);
+  if (notes_.stage != Stage::kFree) return fail(kInterrupted);
+  if (Result<> tidied = tracking_.tidy(); !tidied) return tidied;
+  return domain_.release();
+}
+
 Result<Duration> EnrolledVm::tend() {
   if (has_shut_down()) return fail(kShutDown);
   const bool is_stopped = notes_.stage == Stage::kStopped;

@@ -29,6 +29,7 @@ class EnrolledVm final : public Driver {
   Result<Fd> stop(const wire::GuestCommand::Stop& command) override;
   Result<> run() override;
   Result<> track(const wire::GuestCommand::Track& command) override;
+  Result<> release() override;
   Result<Duration> tend() override;
   int monitor_fd() const override { return monitor_.fd(); }
   wire::GuestStatus status() const override;

@@ -8,10 +8,13 @@
 #include <filesystem>
 #include <sstream>
 
+#include "programs/qemu/links/rendezvous.h"
 #include "wire/machine.h"
 
 namespace ferry::qemu {
 namespace {
+
+constexpr const char* kMarkOfRelease = "domain/metadata/*[name()='ferry:released']";
 
 // Of the live domain. A restarted libvirtd adds a label to what it shows.
 constexpr const char* kNotInDigest = "currentMemory | seclabel";
@@ -147,6 +150,9 @@ std::string under_ferry(const std::string& xml) {
                              "domain/devices//source/seclabel[@model='dac' and @relabel='no']")) {
     each.parent().remove_child(each.node());
   }
+  if (const pugi::xpath_node mark = document.select_node(kMarkOfRelease)) {
+    mark.parent().remove_child(mark.node());
+  }
   // Whenever one copy ended, libvirt would give the disks back to root, while the other used them.
   // With this label it changes no file's owner, and still runs QEMU as the host's user for that.
   pugi::xml_node label = document.child("domain").append_child("seclabel");
@@ -165,6 +171,16 @@ std::string under_ferry(const std::string& xml) {
     child_of(disk.node(), "driver").append_attribute("cache") = "none";
   }
   return to_text(document);
+}
+
+std::string without_ferry(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  child_of(child_of(document.child("domain"), "devices"), "emulator").text() = kStockEmulator;
+  return to_text(document);
+}
+
+bool is_released(const std::string& xml) {
+  return static_cast<bool>(parse_xml(xml).select_node(kMarkOfRelease));
 }
 
 std::string as_it_runs(const std::string& live, const std::string& local) {

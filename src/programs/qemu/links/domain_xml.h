@@ -51,6 +51,10 @@ std::string select_one(pugi::xml_node node, const char* xpath);
 // disk that names no mode.
 std::string under_ferry(const std::string& xml);
 bool is_under_ferry(const std::string& xml);
+// The same domain under the stock emulator. The rest of what under_ferry() did suits that too.
+std::string without_ferry(const std::string& xml);
+// Whether its <metadata> has the mark of domain/release.h, which under_ferry() removes.
+bool is_released(const std::string& xml);
 // A writable one. under_ferry() would hide it.
 bool has_disk_with_default_cache(const std::string& xml);
 // One whose state libvirt erases if the domain ends while it is transient.

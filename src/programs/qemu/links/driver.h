@@ -34,6 +34,9 @@ class Driver {
   virtual Result<> load(std::string_view state) = 0;
   virtual Result<> track(const wire::GuestCommand::Track& command) = 0;
   virtual Result<> sample() = 0;
+  // Leaves the VM to libvirt. After that only the thread-safe calls may be made, and the VM
+  // outlives this process. A failure leaves it under Ferry.
+  virtual Result<> release() = 0;
 
   // Between commands: handles QEMU's events and does what is due. Returns when to call it again,
   // unless monitor_fd() becomes readable first. Fails once QEMU has ended.

@@ -8,6 +8,8 @@
 
 namespace ferry::qemu {
 
+constexpr const char* kStockEmulator = "/usr/bin/qemu-system-x86_64";
+
 // The abstract socket on which a ferry-qemu waits for the ferry-emulator of its domain. Anybody can
 // use such a name, so each side checks the other's user.
 inline sockaddr_un rendezvous_for(const std::string& domain) {

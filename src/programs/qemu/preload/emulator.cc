@@ -27,7 +27,6 @@ namespace {
 
 using Arguments = std::vector<std::string>;
 
-constexpr const char* kQemu = "/usr/bin/qemu-system-x86_64";
 constexpr const char* kAgentUser = "ferry-agent";
 
 // Empty when libvirt only asks what QEMU can do.
@@ -131,12 +130,12 @@ std::string become_qemu(const Arguments& libvirts) {
       if (arguments != libvirts || !may_use_own_ram(domain)) return equipped.error();
     }
   }
-  arguments[0] = kQemu;
+  arguments[0] = kStockEmulator;
   std::vector<char*> pointers;
   for (std::string& argument : arguments) pointers.push_back(argument.data());
   pointers.push_back(nullptr);
-  ::execv(kQemu, pointers.data());
-  return fail_with_errno(fmt::format("can't run {}", kQemu)).value();
+  ::execv(kStockEmulator, pointers.data());
+  return fail_with_errno(fmt::format("can't run {}", kStockEmulator)).value();
 }
 
 // libvirt quotes the emulator's last words only if it has had the monitor and lost it. So a refusal

@@ -12,6 +12,7 @@
 #include <ranges>
 #include <thread>
 
+#include "base/check.h"
 #include "base/clock.h"
 #include "base/stopped_process.h"
 #include "programs/qemu/checks/host.h"
@@ -90,6 +91,7 @@ CodedResult<Process::Unequipped> Process::equip(Fd emulator, pid_t pid, int imag
   }
   monitor_ = std::move(monitor.ours);
   lifeline_ = std::move(lifeline.ours);
+  qemus_lifeline_ = std::move(lifeline.theirs);
 
   CodedResult<Unequipped, Fd> log = take_handles(incoming);
   // It may go on without the image, and then must not end with this guest.
@@ -195,6 +197,12 @@ bool Process::ask(preload::Request::Kind kind, std::string_view events) const {
 }
 
 void Process::end() const { ::syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0); }
+
+// It is O_ASYNC that has the kernel kill QEMU when the pipe closes.
+void Process::let_go() {
+  FERRY_CHECK(::fcntl(qemus_lifeline_.get(), F_SETFL, O_NONBLOCK) == 0);
+  pidfd_ = Fd();
+}
 
 bool Process::is_frozen() const { return has_a_stopped_thread(pid_); }
 

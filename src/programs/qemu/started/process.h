@@ -54,6 +54,8 @@ class Process {
   void thaw() const { thaw_process(pidfd_.get()); }
   // Kills QEMU.
   void end() const;
+  // From now on QEMU outlives this process, and the agent can't find it through this process.
+  void let_go();
   // Call it once QEMU has mapped its RAM. See preload.h.
   Result<> seal_image() const;
   // Whose commands QEMU reads: kDeafen, kListenToUs or kListen. It must not be frozen meanwhile.
@@ -74,6 +76,7 @@ class Process {
   Fd library_;  // our end of its socket
   Fd monitor_;
   Fd lifeline_;
+  Fd qemus_lifeline_;  // a copy of its end, which shares that end's flags
   Handles handles_;
   mutable Mutex library_mutex_;
   mutable Mutex errors_mutex_;

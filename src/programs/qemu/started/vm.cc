@@ -11,6 +11,7 @@
 #include "programs/guest/server.h"
 #include "programs/qemu/checks/host.h"
 #include "programs/qemu/checks/nesting.h"
+#include "programs/qemu/domain/own_ram.h"
 #include "programs/qemu/handover/participants.h"
 #include "programs/qemu/started/leases.h"
 
@@ -211,6 +212,18 @@ Result<> Vm::resume() {
   std::this_thread::sleep_for(kTimeToFailAgain);
   if (const Result<> read = qmp_.read_events(); !read) return read;
   return disk_error_.empty() ? Result<>() : fail("a disk fails: " + disk_error_);
+}
+
+Result<> Vm::release() {
+  if (state_ != State::kRunning || was_awaiting_pages_ || status().tracking()) {
+    return fail("it is stopped, or its last move has yet to end");
+  }
+  if (Result<> handed = domain_.release(); !handed) return handed;
+  qemu_.let_go();
+  // Its snapshots name ferry-emulator, which would refuse a revert after libvirt had ended the VM.
+  Keeper keeper;
+  std::ignore = own_ram::allow(keeper, domain_.host(), identity_.vm.value);
+  return {};
 }
 
 Result<> Vm::halt() {

@@ -44,6 +44,7 @@ class Vm final : public Driver {
   Result<> load(std::string_view state) override;
   Result<> track(const wire::GuestCommand::Track& command) override;
   Result<> sample() override;
+  Result<> release() override;
 
   // Between commands: handles QEMU's events and does what is due. Returns when to call it again,
   // unless monitor_fd() becomes readable first. Fails once QEMU has ended.

@@ -1,0 +1,77 @@
+#include "core/fleet/testing/real_vms_rig.h"
+
+namespace ferry::fleet::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using Domains = RealVmsRig;
+
+constexpr const char* kEvacuate = R"(kind: evacuate hosts: "r0h1")";
+
+TEST_F(Domains, AUuidOutlastsItsGuestsRunAndItsLeader) {
+  shut_down();
+  rig.elect();
+  rig.run(3s);
+  EXPECT_EQ(rig.vm("web").uuid(), kUuid);
+}
+
+TEST_F(Domains, AStrayIsEnrolledOnceItIsInAJobsWay) {
+  const std::string uid = rig.vm("web").uid();
+  shut_down();
+  start_outside_ferry("r0h1");
+  rig.run(10s);
+  ASSERT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+  const api::Plan plan = rig.submit(std::string(kEvacuate) + " dry_run: true", "dry").plan();
+  EXPECT_TRUE(std::ranges::none_of(plan.unplaced(), &api::Waiting::fits_nowhere));
+
+  rig.submit(kEvacuate);
+  EXPECT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_EQ(rig.vm("web").uid(), uid);
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::running);
+  EXPECT_NE(rig.vm("web").host(), "r0h1");
+  EXPECT_THAT(rig.vm("web").labels(), ::testing::ElementsAre("app=web"));
+}
+
+TEST_F(Domains, ANamesakeIsNoStray) {
+  shut_down();
+  start_outside_ferry("r0h1", "5f1c0000-0000-4000-8000-000000000002");
+  rig.run(1s);
+  rig.submit(kEvacuate);
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+}
+
+TEST_F(Domains, NeitherOfTwoCopiesIsEnrolled) {
+  shut_down();
+  start_outside_ferry("r0h1");
+  start_outside_ferry("r0h2");
+  rig.run(1s);
+  rig.submit(kEvacuate);
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::shut_down);
+}
+
+TEST_F(Domains, NoJobTakesAReleasedVmBack) {
+  ASSERT_TRUE(rig.command(R"(release_vm: "web")").vm().releasing());
+  shut_down(wire::kReleased);
+  EXPECT_FALSE(rig.vm("web").releasing());
+  EXPECT_EQ(rig.vm("web").release_failure(), "");
+  rig.elect();
+  start_outside_ferry("r0h1");
+  rig.run(3s);
+  rig.submit(kEvacuate);
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  EXPECT_TRUE(rig.vm("web").released());
+}
+
+TEST_F(Domains, ARefusedReleaseSaysWhy) {
+  rig.command(R"(release_vm: "web")");
+  rig.hosts["r0h0"].images["web"].guest.mutable_condition()->set_release_refusal("it is busy");
+  rig.run(3s);
+  EXPECT_FALSE(rig.vm("web").releasing());
+  EXPECT_THAT(rig.vm("web").release_failure(), HasSubstr("busy"));
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::running);
+}
+
+}  // namespace
+}  // namespace ferry::fleet::testing
