@@ -642,3 +642,6 @@ For the others, `prepared_moves_test.cc` gives the move up, loses that write, an
 **What followed,** which has had no independent check yet. Two new tests hold the real `Precopy` to an exact number of passes, and the old code gives three in both:
 `Precopy.MakesAsManyHinderedPassesAsFitInEightTimesTheData` without digests, and `ExcusedPass.IsMadeAgainUntilTheSweepsHaveSentEightTimesTheData` with them.
 `Passes.OneThatWasHinderedIsMadeAgainButNotForEver` stays beside them, to show that a `Source` tells the rule of an outage. Its own number depends on the rates after each resume, and is not yet pinned.
+## A restore that the leader allows
+`saved_vm_cannot_be_restored deleted` needs a refused restore, which a restore with no enrolment no longer is. It now evacuates the host first, and demands all that it did.
+The case with no argument, and `twin enrolled`, are no longer expected to fail. `enrolled` and `file` are new. This has had no independent check yet.

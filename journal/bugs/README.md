@@ -31,6 +31,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
 ## Partly fixed (15)
+## Partly fixed (13)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
@@ -553,6 +554,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-running-enrolled-vm-is-shown-as-stopped](libvirt-running-enrolled-vm-is-shown-as-stopped.md) | a running enrolled VM was shown as stopped if libvirtd died inside its handover |
 | [libvirt-save-loses-the-definition](libvirt-save-loses-the-definition.md) | a handover during `virsh save` removed the domain's definition from every host |
 | [libvirt-saved-definition-not-synced](libvirt-saved-definition-not-synced.md) | a domain was undefined before the copy of its definition was on disk |
+| [libvirt-saved-vm-cannot-be-restored](libvirt-saved-vm-cannot-be-restored.md) | a VM could not be restored after `virsh managedsave`, and Nova then deleted its memory |
 | [libvirt-second-reboot](libvirt-second-reboot.md) | a guest that had ignored one `virsh reboot` could be left off by a second |
 | [libvirt-set-of-pins-takes-reserved-cpus](libvirt-set-of-pins-takes-reserved-cpus.md) | an arriving vCPU that was pinned to a set of CPUs landed on reserved ones |
 | [libvirt-setmem-is-undone](libvirt-setmem-is-undone.md) | a suspended VM's second move undid a `virsh setmem` |

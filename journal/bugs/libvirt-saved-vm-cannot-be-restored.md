@@ -1,12 +1,16 @@
 # libvirt-saved-vm-cannot-be-restored: a VM could not be restored after `virsh managedsave`, and Nova then deleted its memory
 
-**Partly fixed.** The memory is kept, but the restore still needs an enrolment. Found by a model that ran Nova 26 on the lab's libvirt.
+**Fixed.** Found by a model that ran Nova 26 on the lab's libvirt.
 
 **How it showed.** Nova suspended and resumed a VM that Ferry had moved. The resume failed, and Nova's clean-up removed the saved state.
 
 **Cause.** The saved XML names `ferry-emulator`, which refuses every start that no enrolment awaits.
 
-**Fix.** As a restore begins, libvirt's hook makes a second link to the managed save. It removes that once the domain has run on this host. So whoever removes the save after a refusal destroys nothing.
+**Fix.** The restore asks the leader. libvirt's hook leaves a file that has `ferry-emulator` wait, and the census lists the domain as restoring. The leader enrols it on that host if its guest is off,
+and last ran there. That is an ordinary start by uid, so it excludes any other, and an old store is dealt with as for those. For a VM that was saved with the stock emulator, the hook first changes the XML.
+The cost is that a resume needs a leader, and takes some seconds more, which have yet to be measured.
+
+**The first fix,** which stays. As a restore begins, libvirt's hook makes a second link to the managed save. It removes that once the domain has run on this host. So whoever removes the save after a refusal destroys nothing.
 
 **A fix that was taken back.** At first the hook gave the domain the stock emulator if it had been saved on this host. Every restore then worked, even after a reboot. But the host never hears that the VM has been enrolled and started elsewhere, so its `virsh start`, or an autostart, made a second copy. 0.4 refuses that, and P97 promises it. The cases `twin` and `twin file` now hold the hook to it.
 
@@ -19,10 +23,12 @@
 | a keeper that lets `ferry-emulator` go on, as for reverts | It knows no more of other hosts, and would not outlast a reboot. |
 | keeping the guest, and its memory, until the restore | The host would not be empty, and a reboot would lose the guest. |
 
-**What would be sound.** The leader records that the guest is saved on that host. Before it lets the name start elsewhere, that host must have given up its right to restore, on its disk, or be fenced. That changes the protocol.
+**A design that lost.** The leader records that the guest is saved on that host. Before it lets the name start elsewhere, that host must have given up its right to restore, on its disk, or be fenced. That changes the protocol, and a silent host would hold up every start elsewhere. Asking at the restore needs no record and no fence.
 
-**An older gap.** A VM that was enrolled as it ran, and has not moved, still runs under the stock emulator, and its saved XML says so. libvirt restores that without asking Ferry, even after a fresh start elsewhere. The programs of 0.4 do the same: `twin enrolled` ran two copies with them too. The hook could refuse it, but then a resume that works today would fail for all such VMs. The record in the leader would close this too.
+**An older gap,** now closed for a domain that has a definition. A VM that was enrolled as it ran, and has not moved, still runs under the stock emulator, and its saved XML says so. libvirt restores that without asking Ferry, even after a fresh start elsewhere. The programs of 0.4 do the same: `twin enrolled` ran two copies with them too.
 
-**Not tested.** libvirt 11.3, and Nova itself with the link.
+**What is left.** The agent is not told a restored VM's `<numatune>`, so it does not bind the image itself before QEMU starts.
 
-**Test.** `saved_vm_cannot_be_restored` with `deleted`, `awaited`, `twin` and `twin file`. With no argument, and with `twin enrolled`, it is an expected failure.
+**Not tested.** libvirt 11.3, AppArmor, and Nova itself with the link.
+
+**Test.** `saved_vm_cannot_be_restored`, with each of its arguments, and `SavedVms` in `jobs/domains_test.cc`.

@@ -1,10 +1,10 @@
-"""A VM that Ferry has moved is suspended as Nova does it, by `virsh managedsave`. ferry-emulator refuses to restore it.
+"""A VM that Ferry has moved is suspended as Nova does it, by `virsh managedsave`. It must be restored with no operator.
 
-    deleted   the saved state is removed after that refusal, as Nova does. It must still come back from the hook's link
+    deleted   its host is safe to reboot, so the restore is refused. The saved state is then removed, as Nova does. It must still come back from the hook's link
     awaited   it is enrolled for that restore, and so must come straight back under Ferry
     twin      it is started afresh on another host, so the old one must refuse, and keep its memory (P97)
     file      (with `twin`) it is saved by `virsh save`
-    enrolled  (with `twin`) it was enrolled as it ran, and has not moved
+    enrolled  it was enrolled as it ran, and has not moved
 """
 
 import sys
@@ -63,9 +63,14 @@ def check():
 
     if "awaited" in sys.argv:
         enrol(b)
+    if "deleted" in sys.argv:
+        until(lambda: rack.shown("web")[0] == "shut_down", "Ferry to notice", 60)
+        assert (done := rack.ferry(f"evacuate {b.name} --timeout 60")).returncode == 0, done.text
     said = restore()
     if "deleted" in sys.argv:
         assert REFUSAL in said, said
+        assert (done := rack.ferry(f"host uncordon {b.name}")).returncode == 0, done.text
+        until(lambda: rack.get(f"hosts/{b.name}")["state"] == "in_service", "it to open", 60)
         assert virsh("undefine", "--managed-save") == ""
         if not is_kept():
             return "its saved memory is gone"

@@ -69,7 +69,7 @@ void CensusTaker::on_answer(const wire::Census& all) {
   question.guests.merge(names_of_real_vms(guests_));
   for (const wire::Census::Domain& domain : all.domains()) {
     if (question.guests.contains(domain.name())) continue;
-    if (domain.under_ferry()) {
+    if (domain.under_ferry() && !domain.is_restoring()) {
       unknown.set_doubt("libvirt still lists " + domain.name() + ", whose guest has gone");
     } else {
       *unknown.add_domains() = domain;

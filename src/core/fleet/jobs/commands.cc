@@ -272,7 +272,9 @@ Reply create(Model& model, const api::VmRequest& request) {
       return refuse(Error::invalid, "{}", sound.error());
     }
   }
-  const bool enrols = request.has_machine() && wire::is_running_domain_workload(request.workload());
+  const bool enrols =
+      request.has_machine() && (wire::is_running_domain_workload(request.workload()) ||
+                                request.workload() == wire::kRestoringDomain);
   if (request.has_machine()) wire::note_domain_name(wire::name_in_xml(request.workload()), spec);
   const Members<Vm> earlier = model.vms_called(request.id());
   const Vm* again = find(model.vms(), request.uid());

@@ -90,7 +90,30 @@ void enrol(Model& model, const Host& host, const Domain& domain, const Vm& vm,
   if (carry_out(model, command).has_vm()) model.edit(vm).found_at = model.awake();
 }
 
+// Promise 1. Every start under Ferry makes its host the guest's, so a guest that is still off on
+// this host has run nowhere else since it was saved. And it can't be started elsewhere once it has
+// been enrolled here. The rules of a creation cover a store that has gone back.
+const Vm* guest_that_may_be_restored(const Model& model, const Host& host, const Domain& domain) {
+  for (const Vm* vm : model.vms_called(domain.name())) {
+    const auto runs_it = [&](const auto& entry) {
+      const Host& other = entry.second;
+      return &other != &host && has_domain_of(other, *vm) && has_started(other, vm->name());
+    };
+    if (is_off(*vm) && &vm->host() == &host && !vm->intent->was_released &&
+        (vm->intent->domain_uuid.empty() || has_domain_of(host, *vm)) &&
+        std::ranges::none_of(model.hosts(), runs_it)) {
+      return vm;
+    }
+  }
+  return nullptr;
+}
+
 void take_in(Model& model, const Host& host, const Domain& domain) {
+  if (domain.is_restoring()) {
+    const Vm* saved = guest_that_may_be_restored(model, host, domain);
+    if (saved != nullptr) enrol(model, host, domain, *saved, wire::kRestoringDomain);
+    return;
+  }
   if (host.status->job == nullptr || host.phase() > Phase::LATCHING) return;
   const Vm* vm = guest_of_stray(model, host, domain);
   if (vm != nullptr && runs_only_on(model, host, *vm)) {
@@ -111,7 +134,7 @@ bool has_domain_of(const Host& host, const Vm& vm) {
 }
 
 const Vm* guest_of_stray(const Model& model, const Host& host, const Domain& domain) {
-  if (domain.is_released()) return nullptr;
+  if (domain.is_released() || domain.is_restoring()) return nullptr;
   for (const Vm* vm : model.vms_called(domain.name())) {
     if (is_off(*vm) && !vm->intent->was_released && has_domain_of(host, *vm)) return vm;
   }

@@ -23,6 +23,7 @@ void add_releases(const Host& host, wire::Orders& orders);
 
 // Call it a few times a second. It learns guests' UUIDs, ends releases, and enrols each stray that
 // is in a job's way. Any other is left alone, since its operator may be taking it from Ferry.
+// It also enrols a domain that waits to be restored, if its VM has not been started since its save.
 void tend_domains(Model& model);
 
 }  // namespace ferry::fleet

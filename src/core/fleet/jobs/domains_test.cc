@@ -64,6 +64,59 @@ TEST_F(Domains, NoJobTakesAReleasedVmBack) {
   EXPECT_TRUE(rig.vm("web").released());
 }
 
+class SavedVms : public RealVmsRig {
+ protected:
+  // Returns whether the leader made a guest for it.
+  bool restore_on(const std::string& host) {
+    start_outside_ferry(host).set_is_restoring(true);
+    rig.hosts[host].self.mutable_census()->mutable_identities(0)->set_has_started(false);
+    rig.run(5s);
+    return rig.hosts[host].images.contains("web");
+  }
+
+  void start_afresh_on(const std::string& host) {
+    rig.create("web", host, kMib, "machine {} uid: '" + rig.vm("web").uid() + "'");
+    define(host, kUuid);
+    rig.run(2s);
+  }
+};
+
+TEST_F(SavedVms, ASavedVmComesBackAsTheSameGuestEvenUnderAnotherLeader) {
+  const std::string uid = rig.vm("web").uid();
+  shut_down("it was saved");
+  rig.elect();
+  rig.run(3s);
+  EXPECT_TRUE(restore_on("r0h0"));
+  EXPECT_EQ(rig.vm("web").uid(), uid);
+}
+
+TEST_F(SavedVms, NotWhileItRunsElsewhere) {
+  shut_down("it was saved");
+  start_afresh_on("r0h1");
+  EXPECT_FALSE(restore_on("r0h0"));
+}
+
+TEST_F(SavedVms, NorAfterItHasRunElsewhere) {
+  shut_down("it was saved");
+  start_afresh_on("r0h1");
+  shut_down("it powered off");
+  EXPECT_FALSE(restore_on("r0h0"));
+}
+
+TEST_F(SavedVms, NorWhileItRunsElsewhereOutsideFerry) {
+  shut_down("it was saved");
+  start_outside_ferry("r0h1");
+  rig.run(1s);
+  EXPECT_FALSE(restore_on("r0h0"));
+}
+
+TEST_F(SavedVms, NorOnAHostThatIsSafeToReboot) {
+  shut_down("it was saved");
+  rig.submit(R"(kind: evacuate hosts: "r0h0")");
+  ASSERT_EQ(rig.finish().state(), api::Job::completed);
+  EXPECT_FALSE(restore_on("r0h0"));
+}
+
 TEST_F(Domains, ARefusedReleaseSaysWhy) {
   rig.command(R"(release_vm: "web")");
   rig.hosts["r0h0"].images["web"].guest.mutable_condition()->set_release_refusal("it is busy");

@@ -2,6 +2,7 @@
 
 #include <libvirt/virterror.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -11,6 +12,8 @@
 #include "programs/qemu/domain/own_ram.h"
 #include "programs/qemu/links/domain_xml.h"
 #include "programs/qemu/links/libvirt.h"
+#include "programs/qemu/links/pending_reboot.h"
+#include "programs/qemu/links/rendezvous.h"
 #include "wire/census.h"
 #include "wire/domain_names.h"
 #include "wire/machine.h"
@@ -47,6 +50,11 @@ bool has_started(const libvirt::Handle& domain) {
   return reason == VIR_DOMAIN_PAUSED_USER || reason == VIR_DOMAIN_PAUSED_IOERROR ||
          reason == VIR_DOMAIN_PAUSED_WATCHDOG || reason == VIR_DOMAIN_PAUSED_SNAPSHOT ||
          reason == VIR_DOMAIN_PAUSED_DUMP;
+}
+
+bool is_being_restored(const HostSettings& host, const std::string& domain) {
+  const auto sign = status_file_of(host.libvirt, domain).replace_extension(kRestoringExtension);
+  return ::access(sign.c_str(), F_OK) == 0;
 }
 
 Result<> add_identities(const libvirt::Connection& connection, wire::Census& census) {
@@ -102,7 +110,8 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
         .id = xml.child("domain").attribute("id").as_uint(),
         .is_under_ferry = entry.under_ferry(),
         .disks = select(xml, "domain/devices/disk//source/@file")};
-    outlines.push_back(entry.under_ferry() ? "" : outline_of(*text));
+    entry.set_is_restoring(entry.under_ferry() && is_being_restored(host, entry.name()));
+    outlines.push_back(entry.under_ferry() && !entry.is_restoring() ? "" : outline_of(*text));
     pins.push_back(wire::read_pins(xml.child("domain")).value_or(wire::Pins()));
   }
   for (size_t i = 0, bytes = census.ByteSizeLong(); i < pins.size(); ++i) {

@@ -26,6 +26,9 @@ inline sockaddr_un rendezvous_for(const std::string& domain) {
 constexpr const char* kOwnRamSuffix = "+own-ram";
 constexpr char kAsksForOwnRam = 'r';
 
+// Beside libvirt's file of a domain's status, from deploy/libvirt/qemu-hook, while it is restored.
+constexpr const char* kRestoringExtension = ".restoring";
+
 inline ucred peer_of(int socket) {
   ucred peer{.uid = ~0U};
   socklen_t size = sizeof peer;

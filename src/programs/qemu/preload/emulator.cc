@@ -73,7 +73,7 @@ bool die_with(int lifeline) {
 }
 
 Result<> equip(const std::string& domain, Arguments& arguments) {
-  const Result<int> library = open_library();
+  static const Result<int> library = open_library();
   if (!library) return fail(library.error());
   const Result<Fd> socket = find_ferry_qemu(domain);
   if (!socket) return fail(socket.error());
@@ -116,6 +116,22 @@ Result<> equip(const std::string& domain, Arguments& arguments) {
   return {};
 }
 
+// For a restore, the agent sees the domain in its census and asks its leader. If that knows that
+// the VM has not been started since, it makes a guest here, whose ferry-qemu then waits for us.
+Result<> equip_with_patience(const std::string& domain, Arguments& arguments) {
+  constexpr int kTries = 200;
+  constexpr int kPauseMs = 100;
+  const std::string sign = "/run/libvirt/qemu/" + domain + kRestoringExtension;
+  for (int tries = 1;; ++tries) {
+    Result<> equipped = equip(domain, arguments);
+    if (equipped || equipped.error() != refuse(domain).value() || tries == kTries ||
+        ::access(sign.c_str(), F_OK) != 0) {
+      return equipped;
+    }
+    ::poll(nullptr, 0, kPauseMs);
+  }
+}
+
 bool may_use_own_ram(const std::string& domain) {
   const Result<Fd> keeper = find_ferry_qemu(domain, kOwnRamSuffix);
   char word = kAsksForOwnRam;
@@ -126,7 +142,7 @@ bool may_use_own_ram(const std::string& domain) {
 std::string become_qemu(const Arguments& libvirts) {
   Arguments arguments = libvirts;
   if (const std::string domain = domain_in(arguments); !domain.empty()) {
-    if (const Result<> equipped = equip(domain, arguments); !equipped) {
+    if (const Result<> equipped = equip_with_patience(domain, arguments); !equipped) {
       if (arguments != libvirts || !may_use_own_ram(domain)) return equipped.error();
     }
   }
