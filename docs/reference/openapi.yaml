@@ -188,6 +188,7 @@ paths:
                 selector: {type: string, description: Only those of them whose labels match}
                 domains: {type: string, description: "Only domains whose names match this pattern, such as `web-*`"}
                 labels: {type: array, items: {type: string}, description: "For the new guests, as KEY=VALUE"}
+                anti_affinity: {type: string, description: The new guests' group}
                 owners_stay: {type: boolean, description: "These hosts' libvirt never changes a disk's owner, so no disk needs an ACL"}
                 dry_run: {type: boolean, description: Only say what would become of each domain}
                 after: {type: string, description: "The last answer's `next`"}

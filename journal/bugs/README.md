@@ -57,6 +57,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 ## Fixed (766)
 ## Fixed (767)
 ## Fixed (764)
+## Fixed (766)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -614,6 +615,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [plan-forecasts-a-mode-that-a-vm-cannot-get](plan-forecasts-a-mode-that-a-vm-cannot-get.md) | forecasts ignored what each VM could do |
 | [plan-says-that-it-fits](plan-says-that-it-fits.md) | `ferry plan` said "It fits" of rolls that could not be done |
 | [planner-kept-spread-narrows](planner-kept-spread-narrows.md) | a group gathered in one rack although its policy forbade that |
+| [planner-running-vm-has-no-group](planner-running-vm-has-no-group.md) | a running VM could not be given an anti-affinity group, so an evacuation put two replicas on one host |
 | [precopy-stays-in-a-black-hole-for-bulk](precopy-stays-in-a-black-hole-for-bulk.md) | a pre-copy whose bulk lanes lost their large packets never ended |
 | [recover-discards-a-newer-disk](recover-discards-a-newer-disk.md) | a recovery dropped confirmed writes that another member's sound disk held |
 | [replaced-member-still-votes](replaced-member-still-votes.md) | a store member that was replaced at another address still counted towards the majority |

@@ -88,6 +88,10 @@ std::string describe(const Seats& seats) {
       all.push_back(fmt::format("{} MiB in its pool of local disks", disk_mib));
       continue;
     }
+    if (amounts[kVcpus] > 0) {
+      all.push_back(counted(static_cast<double>(amounts[kVcpus]), "vCPU"));
+      continue;
+    }
     std::vector<std::string> parts;
     if (amounts[kCpus] > 0) {
       parts.push_back(counted(static_cast<double>(amounts[kCpus]), "pinned CPU"));
@@ -117,6 +121,7 @@ int64_t NodeRoom::total(int resource) const {
 
 std::optional<Seats> NodeRoom::find(Seats seats) const {
   for (const Seat& seat : seats) {
+    if (free_vcpus && seat.amounts[kVcpus] > std::max<int64_t>(*free_vcpus, 0)) return std::nullopt;
     if (seat.disk_mib == 0) continue;
     const auto free = disk_mib.find(seat.pool);
     if (free == disk_mib.end() || free->second < seat.disk_mib) return std::nullopt;
@@ -138,6 +143,7 @@ std::optional<Seats> NodeRoom::find(Seats seats) const {
 void NodeRoom::take(const Seats& seats, int sign) {
   for (const auto& [node, amounts, pool, mib] : seats) {
     if (const auto free = disk_mib.find(pool); free != disk_mib.end()) free->second -= sign * mib;
+    if (free_vcpus) *free_vcpus -= sign * amounts[kVcpus];
     for (int resource = 0; resource < kSharedCpus; ++resource) {
       if (node == kAnyNode) taken_anywhere[resource] += sign * amounts[resource];
       if (node < nodes.size()) nodes[node][resource] -= sign * amounts[resource];
@@ -157,6 +163,7 @@ Seats NodeRoom::place(const Seats& seats) {
 }
 
 void NodeRoom::limit_to(const NodeRoom& other) {
+  if (free_vcpus && other.free_vcpus) free_vcpus = std::min(*free_vcpus, *other.free_vcpus);
   for (int resource = 0; resource < kResources; ++resource) {
     const int64_t most = std::min(total(resource), other.total(resource));
     for (size_t node = 0; node < nodes.size(); ++node) {

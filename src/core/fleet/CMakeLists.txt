@@ -60,6 +60,7 @@ ferry_test(fleet_test
   planner/planner_test.cc planner/full_cells_test.cc
   timing/spread_test.cc timing/timing_test.cc
   jobs/domains_test.cc
+  planner/groups_and_vcpus_test.cc
   cell_test.cc
   LINKS ferry_fleet_testing)
 target_compile_definitions(fleet_test PRIVATE FERRY_DOCS="${PROJECT_SOURCE_DIR}/docs")

@@ -13,6 +13,7 @@
 #include "core/fleet/jobs/steps_aside.h"
 #include "core/fleet/jobs/symptoms.h"
 #include "core/fleet/jobs/turns.h"
+#include "core/fleet/model/guest_labels.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/model/node_room.h"
 #include "core/fleet/planner/gathering.h"
@@ -164,7 +165,7 @@ Survey::Survey(const Model& model, Scope scope, const Job* proposed) : model_(mo
     flows.push_back(migration);
     layout.flows.push_back({migration->source->index_in_plan, migration->destination->index_in_plan,
                             index_of(model.job_of(*migration)), stage_of(model, *migration),
-                            label_of(migration->spec.vm().anti_affinity()),
+                            label_of(group_of(migration->spec.vm())),
                             seconds_left(model, layout, *migration),
                             &(*migration->vm)->host() == migration->source});
     if (const Layout::Flow& flow = layout.flows.back(); flow.may_stay) {
@@ -250,6 +251,9 @@ void Survey::add_host(const Host& host, const Job* proposed) {
   }
   layout.hosts.back().nodes = node_room_of(host);
   has_pools_ |= has_a_pool(*host.report);
+  limits_vcpus_ |= host.report->max_vcpus() > 0;
+  layout.hosts.back().cpus = host.report->cpus();
+  layout.hosts.back().used_vcpus = host.status->used_vcpus;
   layout.hosts.back().has_failed = phase == Phase::FAILED;
   layout.hosts.back().is_soaking = host.is_soaking();
   layout.hosts.back().is_canary = has_untried_patch(host);

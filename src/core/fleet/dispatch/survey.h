@@ -71,6 +71,7 @@ class Survey {
   const Refusals refusals_ = find_refusals(model_);
   std::map<const Vm*, std::vector<Index>> namesakes_;  // the hosts that keep one
   bool has_pools_ = false;
+  bool limits_vcpus_ = false;  // some host does
   RuleLayout rules_{layout};
 };
 

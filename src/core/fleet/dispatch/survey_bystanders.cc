@@ -4,6 +4,7 @@
 #include "core/fleet/dispatch/survey.h"
 #include "core/fleet/jobs/soak.h"
 #include "core/fleet/jobs/speed.h"
+#include "core/fleet/model/guest_labels.h"
 #include "core/fleet/model/node_room.h"
 #include "core/fleet/planner/make_room.h"
 #include "core/fleet/planner/spread.h"
@@ -123,8 +124,9 @@ Layout Survey::at_rest(Index job) {
       const Vm* vm = find(model_.vms(), image.spec().vm());
       if (vm == nullptr || place_of(*vm) == host) continue;
       entry.free_pages += image.spec().pages();
+      entry.nodes.take(with_vcpus({}, image.spec()), -1);
       if (image.spec().has_machine()) entry.nodes.take(seats_of(image.spec(), *host->report), -1);
-      std::erase(entry.labels, label_of(image.spec().anti_affinity()));
+      std::erase(entry.labels, label_of(group_of(image.spec())));
     }
   }
   return rest;

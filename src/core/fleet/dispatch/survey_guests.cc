@@ -16,6 +16,7 @@
 #include "core/fleet/jobs/steps_aside.h"
 #include "core/fleet/jobs/symptoms.h"
 #include "core/fleet/jobs/unmovable.h"
+#include "core/fleet/model/guest_labels.h"
 #include "core/fleet/model/node_room.h"
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/packing.h"
@@ -96,7 +97,7 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
                       .job = job,
                       .pages = spec.pages(),
                       .priority = priority,
-                      .label = label_of(spec.anti_affinity()),
+                      .label = label_of(group_of(spec)),
                       .movable = is_movable(model_, vm)};
   for (const Host* other : vm.status->other_images) guest.barred.push_back(other->index_in_plan);
   guest.id = label_of(vm.id);
@@ -121,6 +122,8 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
     guest.unfit_kinds = kinds_.unfit_for(spec, vm.plan.objections);
   }
   guest.seats = with_disks(std::move(guest.seats), spec);
+  guest.vcpus = spec.vcpus();
+  if (limits_vcpus_) guest.seats = with_vcpus(std::move(guest.seats), spec);
   const api::JobRequest& request = jobs[job]->request();
   const Treatment& treatment = *vm.treatment;
   rules_.restrict(guest, spec, treatment, request);

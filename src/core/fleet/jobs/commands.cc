@@ -16,6 +16,7 @@
 #include "core/fleet/jobs/symptoms.h"
 #include "core/fleet/model/compatibility.h"
 #include "core/fleet/model/grants.h"
+#include "core/fleet/model/guest_labels.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/observe/observer.h"
 #include "core/fleet/status/job_views.h"

@@ -2,6 +2,7 @@
 
 #include "core/fleet/jobs/domains.h"
 #include "core/fleet/jobs/guard.h"
+#include "core/fleet/model/guest_labels.h"
 #include "core/fleet/model/node_room.h"
 #include "wire/domain_names.h"
 #include "wire/features.h"
@@ -36,11 +37,13 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
   wire::Seats seats = seats_of(spec, *host.report);
   if (has_a_pool(*host.report)) seats = with_unbound_memory(std::move(seats), spec);
   seats = with_disks(std::move(seats), spec);
+  if (host.report->max_vcpus() > 0) seats = with_vcpus(std::move(seats), spec);
   if (its_own == 0 && !node_room_of(host).fits(seats)) {
     return "has no room for " + wire::describe(seats);
   }
-  if (!spec.anti_affinity().empty() &&
-      contains(host.status->labels, label_of(spec.anti_affinity()))) {
+  // To refuse a domain that is there already would not part it from its group.
+  if (const Label group = label_of(group_of(spec));
+      its_own == 0 && group != 0 && contains(host.status->labels, group)) {
     return "has a guest with that anti-affinity label";
   }
   const Treatment treatment = treatment_of(model.rules(), spec);

@@ -1,5 +1,7 @@
 #include "core/fleet/model/gatherings.h"
 
+#include "core/fleet/model/guest_labels.h"
+
 namespace ferry::fleet {
 
 std::vector<const Vm*> fellows_in(const Model& model, const Vm& vm, const std::string& rack) {
@@ -7,7 +9,7 @@ std::vector<const Vm*> fellows_in(const Model& model, const Vm& vm, const std::s
   for (const auto& [id, host] : model.hosts()) {
     if (host.rack() != rack) continue;
     std::ranges::copy_if(*host.vms, std::back_inserter(fellows), [&](const Vm* other) {
-      return other != &vm && other->spec->anti_affinity() == vm.spec->anti_affinity() &&
+      return other != &vm && group_of(*other->spec) == group_of(*vm.spec) &&
              other->status->is_alive();
     });
   }
@@ -16,7 +18,7 @@ std::vector<const Vm*> fellows_in(const Model& model, const Vm& vm, const std::s
 
 void note_gathering(Model& model, const Vm& vm, const Host& destination, bool has_to_gather) {
   const std::string& rack = destination.rack();
-  if (vm.spec->anti_affinity().empty() || rack == vm.host().rack()) return;
+  if (group_of(*vm.spec).empty() || rack == vm.host().rack()) return;
   const auto mark = [&](const Vm& guest, bool is_gathered) {
     if (is_gathered == (guest.intent->gathered_in == rack)) return;
     model.edit(guest).gathered_in = is_gathered ? rack : "";

@@ -77,10 +77,18 @@ wire::Seats with_disks(wire::Seats seats, const wire::VmSpec& guest) {
   return seats;
 }
 
+wire::Seats with_vcpus(wire::Seats seats, const wire::VmSpec& guest) {
+  seats.emplace_back().amounts[wire::kVcpus] = guest.vcpus();
+  return seats;
+}
+
 wire::NodeRoom node_room_of(const Host& host) {
   const wire::Report& report = *host.report;
   wire::NodeRoom room;
   add_pools(host, room);
+  if (report.max_vcpus() > 0) {
+    room.free_vcpus = int64_t{report.max_vcpus()} - host.status->used_vcpus;
+  }
   if (report.nodes().empty()) return room;
   for (const wire::NodeShare& node : report.nodes()) {
     room.nodes.push_back(wire::to_seat(node).amounts);

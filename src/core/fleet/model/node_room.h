@@ -13,6 +13,8 @@ wire::Seats seats_of(const wire::VmSpec& guest, const wire::Report& host);
 // Memory that is bound to no node needs a seat only where a pool holds some of a host's memory.
 bool has_a_pool(const wire::Report& host);
 wire::Seats with_unbound_memory(wire::Seats seats, const wire::VmSpec& guest);
+// For a host that limits its vCPUs. It comes after that.
+wire::Seats with_vcpus(wire::Seats seats, const wire::VmSpec& guest);
 
 // Adds the seat of the guest's local disks, if it has any. It must be the last to be added.
 wire::Seats with_disks(wire::Seats seats, const wire::VmSpec& guest);

@@ -243,6 +243,7 @@ class Planner {
       count(source, destination, guest.job);
       busy_s_[destination] += pace_of(layout_, guest, destination).seconds(guest.pages);
       room_.place(guest, destination);
+      added_vcpus_[destination] += guest.vcpus;
       if (rescue_room_) rescue_room_->place(guest, destination);
       for (const Index budget : guest.budgets) --budgets_[budget];
       backlog_[source] -= guest.pages;
@@ -354,6 +355,15 @@ class Planner {
            (job.fill || guest.tests_its_host || links.can_carry(Crossing::of(guest, host)));
   }
 
+  // How many vCPUs each of the host's CPUs would have. It is a whole number, and at least 1, so
+  // that only a real difference outweighs what follows it in cost().
+  uint32_t vcpus_per_cpu(const Guest& guest, Index index) const {
+    const Layout::Host& host = layout_.hosts[index];
+    if (host.cpus == 0) return 1;
+    const uint32_t vcpus = host.used_vcpus + added_vcpus_[index] + guest.vcpus;
+    return std::max((vcpus + host.cpus / 2) / host.cpus, 1U);
+  }
+
   // Among equally suitable hosts, the one with the least cost wins. A move inside a rack is
   // cheaper, as it takes no uplink and only one switch can freeze it.
   auto cost(const Guest& guest, Index host, int halvings) const {
@@ -364,7 +374,8 @@ class Planner {
     // Small guests would otherwise cut the empty hosts into pieces that no large guest fits.
     const uint64_t gap = layout_.jobs[guest.job].is_short_of_room ? room_.free_pages(host) : 0;
     return std::tuple(crowd, halvings, gap, rack_of(host) != rack_of(guest.host), rivals,
-                      exposed_[rack_of(host)], UINT64_MAX - room_.free_pages(host));
+                      vcpus_per_cpu(guest, host), exposed_[rack_of(host)],
+                      UINT64_MAX - room_.free_pages(host));
   }
 
   // Whether a guest that could run anywhere would take a host that more demanding guests need.
@@ -497,6 +508,7 @@ class Planner {
   std::vector<uint32_t> budgets_ = layout_.budgets;
   std::vector<bool> makes_room_ = std::vector<bool>(layout_.jobs.size());
   std::vector<bool> awaits_empty_hosts_ = std::vector<bool>(layout_.jobs.size());
+  std::vector<uint32_t> added_vcpus_ = std::vector<uint32_t>(layout_.hosts.size());
   Room room_;
   Spread spread_;
   std::optional<Room> rescue_room_;  // if any job is urgent

@@ -265,6 +265,8 @@ void carry(Layout& layout, Layout::Guest& guest, Index destination) {
   Layout::Host& to = layout.hosts[destination];
   from.free_pages += guest.pages;
   to.free_pages -= guest.pages;
+  from.used_vcpus -= std::min(from.used_vcpus, guest.vcpus);
+  to.used_vcpus += guest.vcpus;
   from.nodes.take(guest.seats, -1);
   guest.seats = to.nodes.place(guest.seats);
   if (guest.label) {

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "core/fleet/model/gatherings.h"
+#include "core/fleet/model/guest_labels.h"
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/status/concerns.h"
 #include "core/fleet/status/job_views.h"
@@ -209,7 +210,7 @@ void add_narrowed_spread(const Model& model, const Vm& vm, api::CellStatus& stat
   if (fellows.empty()) return;
   add_concern(status, api::Concern::spread_narrowed, vm.name(),
               fmt::format("{} had to join {}, of its group {}, in rack {}", vm.name(),
-                          fellows[0]->name(), vm.spec->anti_affinity(), home.rack()));
+                          fellows[0]->name(), group_of(*vm.spec), home.rack()));
 }
 
 }  // namespace

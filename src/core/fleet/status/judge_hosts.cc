@@ -1,6 +1,7 @@
 // A host's status, and the verdicts that it is to be told.
 #include <fmt/format.h>
 
+#include "core/fleet/model/guest_labels.h"
 #include "core/fleet/status/judge.h"
 #include "wire/proof.h"
 
@@ -85,15 +86,22 @@ HostStatus Judge::status_of(const Host& host) const {
 void Judge::count_guests(const Host& host, HostStatus& status) const {
   const auto add = [&](const wire::VmSpec& spec) {
     status.used_pages += wire::pages_beyond(host.report->census(), spec);
-    if (const Label label = label_of(spec.anti_affinity())) status.labels.push_back(label);
+    status.used_vcpus += spec.vcpus();
+    if (const Label label = label_of(group_of(spec))) status.labels.push_back(label);
   };
   const std::vector<const Vm*>& images = observed(host).images;
   status.used_pages = wire::pages_of(host.report->census());
+  status.used_vcpus = 0;
   status.keeps_only_lost_images = !images.empty();
   for (size_t index = 0; const wire::GuestReport& image : host.report->guests()) {
-    add(image.spec());
-    status.has_disobedient_guest |= disobeys(image.condition());
     const Vm* vm = images[index++];
+    add(image.spec());
+    // Its host may have yet to hear of a new group.
+    if (vm != nullptr && !group_of(*vm->spec).empty() &&
+        group_of(*vm->spec) != group_of(image.spec()) && observed(*vm).place.host == &host) {
+      status.labels.push_back(label_of(group_of(*vm->spec)));
+    }
+    status.has_disobedient_guest |= disobeys(image.condition());
     status.has_guest_orders |= vm == nullptr || vm->status->recorded.life == Life::DELETING ||
                                is_of_an_earlier_run(*vm, image);
     status.keeps_only_lost_images &=
@@ -109,7 +117,7 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
     const Life::Life life = vm->status->recorded.life;
     const bool may_have_come = life == Life::ALIVE && status.reachable && !vm->status->moving;
     if ((life == Life::CREATING || may_have_come) && !contains(images, vm)) add(*vm->spec);
-    const Label label = label_of(vm->spec->anti_affinity());
+    const Label label = label_of(group_of(*vm->spec));
     if (label && (vm->status->is_alive() || life == Life::CONFLICT))
       status.members.push_back(label);
     if (!is_to_be_emptied || !vm->status->can_be_planned()) continue;

@@ -4,6 +4,7 @@
 
 #include "core/fleet/jobs/blocked_hosts.h"
 #include "core/fleet/jobs/jobs.h"
+#include "core/fleet/model/guest_labels.h"
 #include "core/fleet/model/namesakes.h"
 #include "core/fleet/model/own_mode.h"
 #include "core/fleet/status/concerns.h"
@@ -251,7 +252,7 @@ api::Vm view_of(const Model& model, const Vm& vm) {
   view.set_memory_mib(to_mib(spec.pages()));
   view.set_vcpus(spec.vcpus());
   view.set_priority(spec.priority());
-  view.set_anti_affinity(spec.anti_affinity());
+  view.set_anti_affinity(std::string(group_of(spec)));
   *view.mutable_labels() = spec.labels();
   view.set_host_selector(spec.host_selector());
   const Treatment& treatment = *vm.treatment;

@@ -64,6 +64,7 @@ void add_enrol_commands(Command& program) {
   command.add<Words>("--labels KEY=VALUE,...", "For the new guests")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command.add("--anti-affinity GROUP", "For the new guests, which no move then puts on one host");
   // Spares each disk an ACL. Off because a VM whose disk libvirt gives to root can't run after its
   // next stop, and nothing shows whether libvirt will (journal/running-domains.md). Give it where
   // qemu.conf has `dynamic_ownership = 0`, or the storage squashes root.

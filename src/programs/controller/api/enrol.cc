@@ -22,13 +22,15 @@ Result<api::EnrolRequest> parse_enrol_request(std::string_view body) {
   if (!object) return fail(object.error());
   api::EnrolRequest request;
   if (auto read = from_json(*object, request); !read) return fail(read.error());
-  if (auto filled = refuse_blanks(*object, {"selector"}); !filled) return fail(filled.error());
+  if (auto filled = refuse_blanks(*object, {"selector", "anti_affinity"}); !filled)
+    return fail(filled.error());
   if (!is_valid_name(request.hosts())) return fail("'hosts' must name a host, a rack or all");
   if (object->contains("domains") && request.domains().empty()) return fail("'domains' is empty");
   if (auto valid = wire::check_selector(request.selector()); !valid) {
     return fail("'selector': " + valid.error());
   }
   if (auto valid = wire::check_labels(request.labels()); !valid) return fail(valid.error());
+  if (auto valid = check_group(request.anti_affinity()); !valid) return fail(valid.error());
   return request;
 }
 
@@ -191,6 +193,7 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     vm.set_host(items_.at(row).at("host").as_string().c_str());
     vm.set_memory_mib(creation.at("memory_mib").to_number<uint32_t>());
     *vm.mutable_labels() = request_.labels();
+    vm.set_anti_affinity(request_.anti_affinity());
     vm.mutable_machine();
     vm.set_workload(wire::running_domain_workload(request_.owners_stay()));
     ++awaited_;

@@ -117,6 +117,11 @@ Result<> refuse_blanks(const json::object& object, std::initializer_list<std::st
   return {};
 }
 
+Result<> check_group(const std::string& group) {
+  if (group.size() > kMaxNameBytes) return fail("'anti_affinity' is too long");
+  return check_plain("anti_affinity", group);
+}
+
 Result<> check_window(double not_before, double not_after) {
   if (not_after == 0 || not_after > not_before) return {};
   return fail("'not_after' must be later than 'not_before'");
@@ -153,10 +158,7 @@ Result<NewVm> parse_vm_request(std::string_view body) {
   if (!is_valid_name(request.id())) return not_a_name("id");
   if (object->contains("uid") && !is_valid_name(request.uid())) return not_a_name("uid");
   if (!request.host().empty() && !is_valid_name(request.host())) return not_a_name("host");
-  if (request.anti_affinity().size() > kMaxNameBytes) return fail("'anti_affinity' is too long");
-  if (auto checked = check_plain("anti_affinity", request.anti_affinity()); !checked) {
-    return fail(checked.error());
-  }
+  if (auto checked = check_group(request.anti_affinity()); !checked) return fail(checked.error());
   if (request.workload().size() > kLongestWorkload) return fail("'workload' is too long");
   if (auto taken = domain ? take_domain(domain->get_string().c_str(), vm.request) : Result<>();
       !taken) {

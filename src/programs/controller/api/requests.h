@@ -26,5 +26,6 @@ Result<api::Command> parse_command(api::Command::CommandCase kind, const std::st
 // An empty restriction is most likely a variable that was not set, and would restrict nothing.
 Result<> refuse_blanks(const json::object& object, std::initializer_list<std::string> keys);
 Result<> check_window(double not_before, double not_after);
+Result<> check_group(const std::string& group);  // for anti-affinity
 
 }  // namespace ferry::controller
