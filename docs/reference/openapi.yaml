@@ -307,6 +307,44 @@ paths:
       responses:
         "202": {description: Asked for, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/migrations/{id}/offer:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Read the XML of a move that has `awaits_approval_by`. It changes nothing, but has the VM's passwords, so it needs an admin's token or its source's.
+      responses:
+        "200": {description: With `domain` and `definition`, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/migrations/{id}/approve:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Let such a move go on (hypervisor.md). It needs an admin's token or its source's.
+      description: A change that the guest could see gets 422, and the move waits on. After a 409 the move may be going on or have ended, so read it.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                domain: {type: string, description: "The live XML for the destination; by default as it was offered"}
+                definition: {type: string, description: "Likewise, for its next start"}
+      responses:
+        "202": {description: Approved, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/migrations/{id}/refuse:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      summary: Abort such a move. Its job tries other hosts first.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                reason: {type: string, maxLength: 200}
+                prefer: {type: array, items: {type: string}, description: "Hosts that would do. The job proposes another only if none of these can take the guest"}
+      responses:
+        "202": {description: Refused, content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
       summary: Jobs, oldest first
@@ -677,6 +715,10 @@ components:
         job: {type: string}
         vm: {type: string}
         vm_uid: {type: string}
+        vm_uuid: {type: string, description: "libvirt's, until the move has ended"}
+        awaits_approval_by: {type: string, description: "The orchestrator that must now approve or refuse it"}
+        domain: {type: string, description: Only in the answer to `offer`}
+        definition: {type: string, description: Likewise}
         memory_mib: {type: integer}
         source: {type: string}
         source_rack: {type: string}

@@ -23,6 +23,7 @@ ferry_library(ferry_fleet
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
   jobs/older_leaders.cc jobs/objection.cc jobs/rejected.cc model/unknown_domains.cc
   jobs/domains.cc
+  jobs/approvals.cc jobs/host_tokens.cc
   model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc
   jobs/doubts.cc jobs/canaries.cc
   jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
@@ -32,7 +33,7 @@ ferry_library(ferry_fleet
   model/storage.cc dispatch/readiness.cc
   timing/spread.cc timing/report.cc timing/speeds.cc timing/part.cc timing/timekeeper.cc
   orders.cc cell.cc
-  LINKS ferry_concerns ferry_fleet_messages ferry_planner ferry_transport ferry_wire)
+  LINKS ferry_concerns ferry_domain_change ferry_fleet_messages ferry_planner ferry_transport ferry_wire)
 
 ferry_library(ferry_fleet_testing
   testing/invariants.cc testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
@@ -61,6 +62,7 @@ ferry_test(fleet_test
   timing/spread_test.cc timing/timing_test.cc
   jobs/domains_test.cc
   planner/groups_and_vcpus_test.cc
+  jobs/approvals_test.cc
   cell_test.cc
   LINKS ferry_fleet_testing)
 target_compile_definitions(fleet_test PRIVATE FERRY_DOCS="${PROJECT_SOURCE_DIR}/docs")

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/fleet/jobs/approvals.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
@@ -134,6 +135,7 @@ void start_move(Model& model, const Job& job, const Vm& vm, const Host& source,
   if (intent.awaits_approval && !spec.vm().has_machine()) {
     model.outbox.approvals.push_back({MigrationId(spec.id())});
   }
+  seek_orchestrators_approval(model, migration);
   intent.released = !parked && !intent.awaits_approval;
   intent.outlasts_leader = parked && !intent.awaits_approval;  // no record has an approval
   if (intent.released) migration.released_at = model.now();

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "core/fleet/dispatch/survey.h"
+#include "core/fleet/jobs/approvals.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
 #include "core/fleet/jobs/jobs.h"
@@ -104,6 +105,7 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
   guest.is_sick = vm.status->is_sick();
   guest.is_at_rest = spec.has_machine() && is_at_rest(condition_of(vm));
   add_experience(model_, vm, guest);
+  add_preferences(model_, vm, guest);
   if (spec.has_machine()) {
     guest.seats = seats_of(spec, *hosts[host]->report);
     if (has_pools_) guest.seats = with_unbound_memory(std::move(guest.seats), spec);

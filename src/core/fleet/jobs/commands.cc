@@ -4,6 +4,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "core/fleet/dispatch/dry_run.h"
+#include "core/fleet/jobs/approvals.h"
 #include "core/fleet/jobs/domains.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/health.h"
@@ -574,9 +575,11 @@ Reply carry_out(Model& model, const Command& command) {
         return declare_dead(model, host, command.declare_dead().incarnation());
       });
     case Command::kShowOffer:
+      return show_offer(model, command.show_offer());
     case Command::kApproveMigration:
+      return approve_move(model, command.approve_migration());
     case Command::kRefuseMigration:
-      break;
+      return refuse_move(model, command.refuse_migration());
     case Command::kNoteRefusal:
       return {};
     case Command::COMMAND_NOT_SET:

@@ -1,6 +1,7 @@
 #include "core/fleet/jobs/fence.h"
 
 #include "core/fleet/jobs/commands.h"
+#include "core/fleet/jobs/host_tokens.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/replies.h"
 
@@ -122,6 +123,10 @@ api::Reply carry_out_unless_overtaken(Model& model, const Command& command) {
   if (command.has_note_refusal()) {
     model.requests[refusal_of(command.fence())] = {command.fence().request(), model.now()};
     return {};
+  }
+  if (model.cell->ready && !is_within_its_token(model, command)) {
+    return refuse(Error::forbidden, "this token is good only for {} and its VMs",
+                  command.only_host());
   }
   if (!command.has_fence() || !model.cell->ready) return carry_out(model, command);
   Subjects subjects = subjects_of(model, command);

@@ -20,4 +20,9 @@ inline std::string_view group_of(const wire::VmSpec& guest) {
   return labelled.empty() ? std::string_view(guest.anti_affinity()) : labelled;
 }
 
+// Who must approve each move of a real VM (jobs/approvals.h). Empty if nobody must.
+inline std::string_view orchestrator_of(const wire::VmSpec& guest) {
+  return guest.has_machine() ? label_value(guest, "approved_by") : std::string_view();
+}
+
 }  // namespace ferry::fleet

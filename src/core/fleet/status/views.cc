@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/fleet/jobs/approvals.h"
 #include "core/fleet/jobs/blocked_hosts.h"
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/model/guest_labels.h"
@@ -314,6 +315,9 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
         view.set_stuck_for_s(static_cast<double>(report->stuck_for_ms()) / 1e3);
       if (is_stuck(*report)) view.set_likely_cause(report->obstacle());
     }
+    const std::string orchestrator(orchestrator_of(migration.spec.vm()));
+    view.set_vm_uuid((*migration.vm)->intent->domain_uuid);
+    if (awaits_orchestrator(migration)) view.set_awaits_approval_by(orchestrator);
     view.set_presumed_lost(!(*migration.vm)->status->suspicion.empty());
     if (migration.source->status->missed && migration.destination->status->missed) {
       const Duration unheard =
@@ -329,6 +333,8 @@ api::Migration view_of(const Model& model, const Migration& migration, bool in_f
       view.set_cause(wire::name_of(wire::NO_MEMORY));
     } else if (const std::string why = why_unfinished(migration); !why.empty()) {
       view.set_reason(why);
+    } else if (migration.intent->awaits_orchestrator_until) {
+      view.set_reason("waiting for " + orchestrator + " to approve it");
     } else if (migration.intent->awaits_approval) {
       view.set_reason("waiting for the command that runs before each move");
     } else if (!status.committed && !migration.intent->released && migration.intent->ours()) {

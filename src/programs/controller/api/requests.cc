@@ -234,7 +234,8 @@ Result<api::Command> parse_command(api::Command::CommandCase kind, const std::st
   const auto read = from_json(*object, *command.GetReflection()->MutableMessage(&command, field));
   if (!read) return fail(read.error());
   if (auto filled = refuse_blanks(*object, {"host"}); !filled) return fail(filled.error());
-  const std::string& reason = command.cordon_host().reason();
+  const std::string& reason = command.has_refuse_migration() ? command.refuse_migration().reason()
+                                                             : command.cordon_host().reason();
   if (reason.size() > kLongestReason || !check_plain("reason", reason)) {
     return fail("'reason' must be one printable line of at most 200 bytes");
   }

@@ -74,6 +74,13 @@ const std::vector<Route>& routes() {
        api::Migration::State_descriptor()},
       {"GET", "/v1/migrations/{id}", show_subject},
       {"POST", "/v1/migrations/{id}/abort", order(Command::kAbortMigration, 202)},
+      {"POST", "/v1/migrations/{id}/offer",
+       needing(wire::Feature::kOrchestrators, order(Command::kShowOffer, 200, Role::kAdmin))},
+      {"POST", "/v1/migrations/{id}/approve",
+       needing(wire::Feature::kOrchestrators,
+               order(Command::kApproveMigration, 202, Role::kAdmin))},
+      {"POST", "/v1/migrations/{id}/refuse",
+       needing(wire::Feature::kOrchestrators, order(Command::kRefuseMigration, 202))},
       {"GET",
        "/v1/jobs",
        list_jobs,
@@ -100,7 +107,7 @@ const std::vector<Route>& routes() {
 bool waits_its_turn(const Route& route, const User& user) {
   const bool stops_work = route.path.ends_with("/pause") || route.path.ends_with("/cancel") ||
                           route.path.ends_with("/abort");
-  return route.method != "GET" && !stops_work && user.role != Role::kViewer;
+  return route.method != "GET" && !stops_work && (user.role != Role::kViewer || user.is_host);
 }
 
 // What stands in the path for "{id}", or "" if the pattern has none.
@@ -172,7 +179,7 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
     return reply->send(error_response(401, user.error()));
   }
   // All viewers have one share, so that no number of them can keep an operator out.
-  if (user) reply->keep_place(user->role == Role::kViewer ? "" : user->name);
+  if (user) reply->keep_place(user->role == Role::kViewer && !user->is_host ? "" : user->name);
   if (auto response = monitoring_.answer(request)) {
     response->headers["Ferry-Clock"] = std::to_string(unix_time() / 1us);
     return reply->send(std::move(*response));

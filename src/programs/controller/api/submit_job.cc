@@ -311,6 +311,9 @@ void submit_job(const CallPtr& call) {
   const bool dry_run = request ? request->dry_run() : asks_for_dry_run(call->request.body);
   if (!dry_run && !call->may_change()) return;
   if (!request) return call->refuse(400, request.error());
+  if (call->user.is_host && !dry_run && request->kind() != api::JobRequest::migrate) {
+    return call->refuse(403, "a host's token may only move that host's VMs one by one");
+  }
 
   // The id follows from the key, so any controller recognises a repeat without keeping a table.
   std::string key = std::to_string(random_number());

@@ -111,16 +111,17 @@ std::optional<Duration> end_of_day(const std::string& day) {
 }
 
 Result<> add_token(Tokens& tokens, Words words) {
-  const auto* role = std::ranges::find(kRoleNames, words[0]);
+  const bool is_host = words[0] == "host";
+  const auto* role = is_host ? kRoleNames.begin() : std::ranges::find(kRoleNames, words[0]);
   const auto expiry = words.size() > 3 ? end_of_day(words[3]) : Duration::max();
   if (words.size() < 3 || words.size() > 4 || role == kRoleNames.end() ||
       !is_valid_name(words[1]) || words[2].size() < kShortestSecret || !expiry) {
-    return fail(
-        fmt::format("expected viewer, operator or admin, a name, {}+ characters, "
-                    "and perhaps a last day such as 2027-01-31",
-                    kShortestSecret));
+    return fail(fmt::format(
+        "expected viewer, operator or admin, a name, {}+ characters, "
+        "and perhaps a last day such as 2027-01-31. For one host, give host and its name",
+        kShortestSecret));
   }
-  const User user{words[1], static_cast<Role>(role - kRoleNames.begin()), *expiry};
+  const User user{words[1], static_cast<Role>(role - kRoleNames.begin()), *expiry, is_host};
   if (!tokens.emplace(sha256(words[2]), user).second) return fail("this secret is used twice");
   return {};
 }

@@ -38,6 +38,7 @@ struct User {
   std::string name;
   Role role = Role::kViewer;
   Duration expires_at = Duration::max();  // since the Unix epoch
+  bool is_host = false;  // it is a viewer that may also look after the VMs of the host of its name
 };
 // Who may use the API. The key is the secret's SHA-256, so that the time that a search takes says
 // nothing about any secret.
