@@ -74,6 +74,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [slow-host](slow-host.md) | no page waits for a log or a disk, and a full tmpfs leaves no trace | argued |
 | [real-vms](real-vms.md) | a parent process drives stock QEMU; where its blackout and its client's wait go | `3909075`, `c2cdc0c` |
 | [leaving-ferry](leaving-ferry.md) | a release is a shutdown that spares the VM; a stray is enrolled when it is in a job's way | argued |
+| [orchestrators](orchestrators.md) | every move waits for an approval; a driver for Nova that outlasts its own crash; a token for one host | argued |
 | [groups-and-vcpus](groups-and-vcpus.md) | a group is a label; vCPUs are a preference, and a limit if a host has one | argued |
 | [guest-clock](guest-clock.md) | how the guest measures its own waits, and stops quickly | argued |
 | [local-disks](local-disks.md) | rounds of dirty blocks that are synced before the commit, and marks that say which copy is true | argued, and a prototype |

@@ -1,0 +1,1 @@
+"""A driver that has Ferry carry Nova's live migrations. See docs/guides/nova.md."""

@@ -1,0 +1,28 @@
+# Working under an orchestrator
+
+**Problem.** With Debian 12's Nova, a move by Ferry left Nova's record on the old host. A deletion then erased a running VM's disk, and a hard reboot could start a second copy.
+A trial driver of 25 lines kept both records right, but needed an admin's token on every host, and could not pass on Nova's XML. What follows has not yet been run or measured.
+
+## Every move waits for an approval
+There is one path, whoever wants the move. Ferry plans it, the driver on its source approves it with the destination's XML, and Nova does its own part before and after.
+If Ferry wanted it, the driver first asks Nova for that migration. If Nova did, the driver first gives Ferry a job.
+
+| option | why not |
+| --- | --- |
+| XML in a job's request | A job is stored, and may try many moves over hours, while the XML is good for one offer and has passwords. A roll's moves would need a second way. |
+| the controller's command before each move | It needs Nova's credentials on the controllers and a sign back from the source, and applies to every guest. It stays, for fleets with no driver. |
+| a roll that has Nova's own migration make each move | The guests would get none of Ferry's survival of cuts. |
+| a policy in place of the label `approved_by` | Only one policy applies to a guest, so each would need the key, and to forget it would be unsafe. The cost of the label is that an older leader overlooks it. A host's token is refused until every controller is new, so the driver can't set it too soon. |
+| Ferry's planner learns Nova's filters | They are plug-ins. A refusal costs one aborted move that has copied nothing. |
+
+A preference is soft: the other hosts count as hopeless for that guest. A hard one could leave it with nowhere to go, and fail the job.
+
+## A crash of nova-compute
+Nova calls every migration that it finds at its start a failure, and keeps the source in the record. libvirt's migration dies with the service, but Ferry's does not.
+So the driver saves a note before it approves a move, with what Nova's last steps need. The next service replaces the manager's `_reset_live_migration` for those instances, and follows the move.
+That and the manager's other private methods tie the package to one release of Nova.
+
+**What is left.** A crash before the driver is called is Nova's own, and leaves its allocation to `nova-manage placement audit`. Each host asks its leader three questions every 5 s, which has not been tried at 6,000 hosts.
+
+## A token for one host
+The leader judges it, as part of the command, since a guest may move between a controller's look and the command. It can read all that a viewer can.
