@@ -45,7 +45,7 @@ struct NodeRoom {
   std::vector<Amounts> nodes;
   Amounts taken_anywhere{};
   std::map<uint64_t, int64_t> disk_mib{};  // by Seat::pool
-  std::optional<int64_t> free_vcpus{};  // if the host has a limit
+  std::optional<int64_t> free_vcpus{};     // if the host has a limit
 
   // The same seats on this host, if they fit. Each keeps its node's place if all can, and otherwise
   // prefers the node with the most memory.

@@ -2,8 +2,8 @@
 
 #include "base/ids.h"
 #include "core/migration/record.h"
-#include "wire/domain_names.h"
 #include "wire/disks.h"
+#include "wire/domain_names.h"
 #include "wire/regions.h"
 #include "wire/vm.h"
 

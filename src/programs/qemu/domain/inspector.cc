@@ -10,7 +10,7 @@
 #include "programs/qemu/checks/policy.h"
 #include "programs/qemu/disks/disks.h"
 #include "programs/qemu/enrolled/admission.h"
-#include "programs/qemu/enrolled/blocks.h"
+#include "programs/qemu/state/blocks.h"
 #include "wire/census.h"
 #include "wire/domain_names.h"
 #include "wire/packet.h"
