@@ -47,7 +47,7 @@ class DiskProgram {
 
   Page contents(Step step) const {
     Page page;
-    page.write(seed_, PageIndex(step.block), {.version = step.version});
+    page.write({.seed = seed_}, PageIndex(step.block), {.version = step.version});
     return page;
   }
 

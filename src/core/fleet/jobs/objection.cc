@@ -11,11 +11,6 @@
 
 namespace ferry::fleet {
 
-bool is_off(const Vm& vm) {
-  return vm.status->state == api::Vm::shut_down || vm.status->recorded.shut_down ||
-         (vm.status->state == api::Vm::failed && vm.spec->restarted_as() > 0);
-}
-
 bool is_off_on(const Vm& vm, std::string_view host) {
   return vm.spec->has_machine() && is_off(vm) && vm.host().id == host;
 }

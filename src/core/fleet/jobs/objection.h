@@ -7,8 +7,6 @@
 
 namespace ferry::fleet {
 
-// It has shut down, and any start since then has failed.
-bool is_off(const Vm& vm);
 // So a running domain of its name there is that VM, started again.
 bool is_off_on(const Vm& vm, std::string_view host);
 // So a new guest may have its name.

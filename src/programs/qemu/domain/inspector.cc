@@ -36,8 +36,8 @@ std::string join(const std::vector<std::string>& reasons) {
 Result<> check_installed_qemu(const libvirt::Handle& domain) {
   unsigned long version = 0;  // NOLINT(google-runtime-int): libvirt's type
   if (::virConnectGetVersion(::virDomainGetConnect(domain.get()), &version) != 0) return {};
-  return enrolled::check_version(static_cast<int64_t>(version / 1'000'000),
-                                 static_cast<int64_t>(version / 1000 % 1000));
+  return check_version(static_cast<int64_t>(version / 1'000'000),
+                       static_cast<int64_t>(version / 1000 % 1000));
 }
 
 // In the order of enrolled::admit(), and then of Domain::look(). A failure is an enrolment's.
