@@ -7,6 +7,7 @@ memory. A smaller machine runs those that fit in 8 minutes, or in FERRY_SCENARIO
 import json
 import math
 import os
+import queue
 import subprocess
 import sys
 import tempfile
@@ -22,7 +23,7 @@ from tests.lab.__main__ import DEMO, DEMOS
 from tests.lab.linux import image
 from tests.lab.plan import Plan, placement
 from tests.integration.rigs import known_issues
-from tests.suite import costs
+from tests.suite import costs, failures
 
 CORES = len(os.sched_getaffinity(0))
 ROOMY = CORES >= 16
@@ -65,6 +66,7 @@ def runs():
 class Entry:
     def __init__(self, path, mode):
         self.path = path
+        self.name = f"{path.stem} {mode or ''}".strip()
         self.options = ["--mode", mode] if mode else []
         if mode == "whole":
             self.options = ["--mode", "hybrid", "--whole-handover"]
@@ -97,6 +99,24 @@ class Entry:
         report = json.loads(self.report.exists() and self.report.read_text() or "{}")
         return f"seed {self.plan.scenario.seed}: {'; '.join(report.get('violations', []))}\n"
 
+    def judge(self):
+        done = self.outcome.result()
+        known_issues.expect_failure_if_only_slow_on_stolen_cores(
+            self.report, done.stderr, self.stolen_share
+        )
+        assert done.returncode == 0, self.violations() + done.stderr + done.stdout
+
+    def news(self):
+        said = f"\n{self.name}: {self.took_s:.0f} s from {self.began_s:.0f} s, "
+        said += f"with {self.stolen_share:.0%} of the CPU stolen "
+        try:
+            self.judge()
+        except pytest.xfail.Exception:
+            pass
+        except Exception as error:  # its own test will raise it, and no other may
+            said += failures.announce(f"scenario {self.name} - {failures.summarize(str(error))}")
+        return said
+
     def rank(self):
         """With no limit on time the largest start first, so that the small ones fill the gaps.
         With one the shortest do, so that as many as possible fit."""
@@ -115,7 +135,18 @@ class Scheduler:
         self._began = time.monotonic()
         self._deadline = self._began + BUDGET_S
         self._changed = threading.Condition()
+        self._ended = queue.SimpleQueue()
+        self._heard = set()
+        for entry in self.entries.values():
+            entry.outcome.add_done_callback(lambda _, entry=entry: self._ended.put(entry))
         threading.Thread(target=self._schedule, daemon=True).start()
+
+    def runs_that_end_until(self, awaited):
+        """They end in another order than pytest's, which would hold back the news of a failure."""
+        while awaited not in self._heard:
+            self._heard.add(entry := self._ended.get())
+            if entry.span:
+                yield entry
 
     def _schedule(self):
         waiting = sorted(self.entries.values(), key=Entry.rank)
@@ -172,17 +203,11 @@ def scheduler(request):
 @pytest.mark.parametrize("run", list(runs()))
 def test_scenario(scheduler, run, capsys, request):
     entry = scheduler.entries[run]
+    for ended in scheduler.runs_that_end_until(entry):
+        with capsys.disabled():
+            print(ended.news(), end="", flush=True)
     outcome = entry.outcome.result()
     if isinstance(outcome, str):
         pytest.skip(f"{run[0].name} {outcome}; run it with ./dev lab run")
     costs.note_own_process(request.node, *entry.span)
-    with capsys.disabled():
-        print(
-            f"\n{run[0].stem} {run[1] or ''}: {entry.took_s:.0f} s from {entry.began_s:.0f} s,",
-            f"with {entry.stolen_share:.0%} of the CPU stolen",
-            end=" ",
-        )
-    known_issues.expect_failure_if_only_slow_on_stolen_cores(
-        entry.report, outcome.stderr, entry.stolen_share
-    )
-    assert outcome.returncode == 0, entry.violations() + outcome.stderr + outcome.stdout
+    entry.judge()

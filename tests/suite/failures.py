@@ -1,4 +1,4 @@
-"""Keeps what a failed test's sandboxes logged, and ends the output with one line for each failure."""
+"""Keeps what a failed test's sandboxes logged, and prints a line for it: at once, and again at the end."""
 
 import hashlib
 import os
@@ -28,17 +28,39 @@ def first_error(text):
     return place + " ".join(said.split())[:LONGEST_ERROR]
 
 
-def describe(report):
-    crash = getattr(report.longrepr, "reprcrash", None)
-    error = crash.message if crash else report.longreprtext[-LONGEST_ERROR:]
-    facts = [first_error(error)]
-    said = "\n".join([error, report.capstdout, report.capstderr])
+def summarize(error, output="", kept=None):
+    facts, said = [first_error(error)], f"{error}\n{output}"
     if seed := re.search(r"(?<![\"'])\bseed[ =:]+(\d+)", said):  # not that of a guest's workload
         facts.append(f"seed {seed[1]}")
     labs = re.findall(r"the records are in (\S+)", said)
-    if kept := getattr(report, "evidence", None) or labs and labs[0]:
+    if kept := kept or labs and labs[0]:
         facts.append(f"records in {kept}")
-    return f"{report.nodeid} - {'; '.join(facts)}"
+    return "; ".join(facts)
+
+
+def describe(report):
+    crash = getattr(report.longrepr, "reprcrash", None)
+    error = crash.message if crash else report.longreprtext[-LONGEST_ERROR:]
+    output = f"{report.capstdout}\n{report.capstderr}"
+    return f"{report.nodeid} - {summarize(error, output, getattr(report, 'evidence', None))}"
+
+
+def announce(failure):
+    """As ninja does, so that `grep ^FAILED:` finds all that has failed in a run so far."""
+    return f"\nFAILED: {failure}\n"
+
+
+class Herald:
+    """In the first process, which hears of every worker's tests."""
+
+    def __init__(self, config):
+        self._config = config
+
+    @pytest.hookimpl(trylast=True)  # after the test's letter
+    def pytest_runtest_logreport(self, report):
+        terminal = self._config.pluginmanager.get_plugin("terminalreporter")
+        if report.failed and terminal:
+            terminal.write(announce(describe(report)), flush=True)
 
 
 class Failures:
@@ -65,3 +87,5 @@ class Failures:
 
 def register(config):
     config.pluginmanager.register(Failures())
+    if not hasattr(config, "workerinput"):
+        config.pluginmanager.register(Herald(config))

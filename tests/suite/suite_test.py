@@ -58,6 +58,8 @@ def test_a_run_keeps_each_cost_and_only_the_records_of_failures(tmp_path, worker
     (line,) = re.findall(r"(?m)^FAILED .*", done.stdout)
     assert "test_a_store_fails - test_small.py:9: AssertionError: the first error" in line
     assert "; seed 41; " in line
+    while_running = done.stdout.partition(" FAILURES ")[0]
+    assert re.findall(r"(?m)^FAILED: (.*)", while_running) == [line.removeprefix("FAILED ")]
     assert list(tmp_path.glob("ferry-failed-*")) == [kept := Path(line.split()[-1])]
     assert [path.read_text() for path in kept.glob("*/history.jsonl")] == ["the evidence"]
     lines = [json.loads(line) for line in costs.read_text().splitlines()]
