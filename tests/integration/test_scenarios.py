@@ -88,10 +88,11 @@ class Entry:
         self.cores = min(CORES, base + processes // 45 + real_vms // 3)
         # Filling fresh memory can take every core, in the kernel, for about a second a GiB. So the
         # largest run alone, the large boot before the rest start, and those start a little apart.
-        if data_gib >= 16:
+        self.runs_alone = data_gib >= 16
+        if self.runs_alone:
             self.cores = CORES
-        self.is_large = BUDGET_S == math.inf and data_gib > 4.5
-        self.head_start_s = 2 * data_gib if ROOMY else 0
+        self.is_large = BUDGET_S == math.inf and data_gib > 4.5 and not self.runs_alone
+        self.head_start_s = 2 * data_gib if ROOMY and not self.runs_alone else 0
         self.guessed_s = 20 + faults_s + data_gib * max(2, 12 / self.cores)
 
     def violations(self):
@@ -118,12 +119,13 @@ class Entry:
         return said
 
     def rank(self):
-        """With no limit on time the largest start first, so that the small ones fill the gaps.
-        With one the shortest do, so that as many as possible fit."""
+        """With no limit on time the large start first, so that the small ones fill the gaps, and
+        the few that run alone come last, so that most failures show early.
+        With a limit the shortest start first, so that as many as possible fit."""
         if BUDGET_S < math.inf:
             return self.path != DEMO, self.guessed_s
-        would_end_alone = not self.is_large and self.guessed_s >= 100
-        return not self.is_large, not would_end_alone, -self.cores, -self.guessed_s
+        is_long = not self.is_large and self.guessed_s >= 100
+        return self.runs_alone, not self.is_large, not is_long, -self.cores, -self.guessed_s
 
 
 class Scheduler:
