@@ -266,3 +266,42 @@ Setting `KEEP` for every reproducer would have moved its logs from memory to a d
 That misses a test that is killed at its time limit.
 
 Lint runs beside the builds, and one older release is built instead of two. We expect about 3 minutes from those, and have not measured it.
+
+## Where 67 minutes go
+*2027-01-10* One whole run on 32 cores, with cold caches. The gains below are predicted from its records: no whole run had tried them when this was written.
+
+| part | s | mean cores in use | what binds it |
+| --- | --- | --- | --- |
+| five builds and the models | 534 | not recorded | CPU. The release build ended last, with 16 compilers |
+| the rest of lint | 190 | not recorded | CPU: clang-tidy on 294 files, which have since become 364 |
+| simulator, units and fuzzers | 68 | not recorded | CPU |
+| `parallel` | 528 | 12 | its 16 workers, all busy until 510 s |
+| `bugs` | 781 | 16 | its 40 workers, all busy until about 720 s |
+| `faults` and `fleets` | 286 | 8 | the plain audit: 205 s, and 53 s of checks on its record |
+| nine scenarios that run alone | 971 | 13 | memory, and their own jobs. Each reserves 43 to 84 GiB |
+| the other 82 | 570 | 21 | reserved cores and memory. At the peak they use about 30 cores |
+| `starved` | 116 | 9 | it must run alone |
+
+**Little is idle tail.** The stages' idle cores are the room that timed tests were given on purpose, so nearly every further minute has to be bought with busier neighbours.
+
+| change | predicted gain |
+| --- | --- |
+| clang-tidy runs beside `parallel` and `bugs`, six files at a time, under SCHED_IDLE | about 200 s. It needs about 1,000 s of their 1,300, and its memory may cost `bugs` one worker, or 20 s |
+| the release build has 32 compilers, the previous release 20, and the three others 12 each, where all had 16 | up to 60 s. The log has no times, so this is a guess from the order in which the builds ended |
+| failures are printed at once, and the scenarios that run alone come last | none, but 84 of 93 scenarios report in the stage's first 10 minutes, where all reported in its last two |
+
+clang-tidy stays in the suite's own session. Linux divides a session's weight among the cores by its load on each, so a core that runs only clang-tidy has next to none.
+It still shares caches and the host's cores with the tests. We could not measure that harm, as the machine was at a load of 200, so it is waited for before the stages that judge rates.
+
+| tried or worked out, and left | why |
+| --- | --- |
+| six orders of the 84 smaller scenarios, replayed 40 times with each duration varied by 15% | all took 563 to 572 s, even longest first by the true durations. Today's order takes 569 s in the replay, and took 570 |
+| compiling the tests' Python first, since the machine forbids writing bytecode | importing the lab fell from 0.53 to 0.24 s of CPU, which is about 10 s of `bugs`. It would shift every script's start for that |
+| a cheaper setup for all reproducers | one profile showed no large part: etcd 24%, Python 23%, controllers 14% and the store's members 13%, of 4.2 s |
+| building less of the previous release | its target `programs` has only two small tools that the tests may not need |
+| 24 workers for `parallel` | about 170 s, at 18 cores in place of 12 |
+| 52 workers for `bugs` | about 170 s, at 21 cores in place of 16 |
+| `fleets` in the queue of `parallel` | about 200 s, but the audits would have 20 busy cores around them in place of 12, and [such an overlap has failed before](#the-third-round) |
+
+The last three would bring the suite to about 58 minutes. Each makes timed tests' neighbours busier, and a refusal costs more than nine minutes, so they wait for whole runs that can count their failures.
+Forty minutes is out of reach on one machine of 32 cores: the scenarios, the starved runs and the builds alone take 37.
