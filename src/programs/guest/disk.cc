@@ -88,8 +88,9 @@ Result<> Disk::fill(const Workload& workload) const {
 void Disk::run(uint32_t place, State& state, RunGate& gate, const Record& record) {
   gate.enter(place);
   const double rate = state.workload.disk_writes_per_s();
+  if (rate <= 0) return gate.leave(place);
   Tempo tempo(rate, now());
-  for (const bool writes = rate > 0; writes;) {
+  for (;;) {
     while (gate.is_open() && tempo.is_due(now())) {
       if (const Result<> written = write_next(state, record); !written) {
         fmt::print(stderr, "ferry-guest: {}\n", written.error());
@@ -101,7 +102,6 @@ void Disk::run(uint32_t place, State& state, RunGate& gate, const Record& record
     std::this_thread::sleep_until(tempo.wake_time(now()));
     if (gate.enter(place)) tempo.handle_stall_end(now());
   }
-  gate.leave(place);
 }
 
 Result<> Disk::write_next(State& state, const Record& record) {
