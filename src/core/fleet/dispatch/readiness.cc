@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/fleet/jobs/blocked_hosts.h"
+#include "core/fleet/jobs/domains.h"
 #include "core/fleet/jobs/objection.h"
 #include "core/fleet/jobs/rejected.h"
 #include "core/fleet/model/storage.h"
@@ -76,7 +77,7 @@ class Assessor {
       if (is_being_enrolled(host, domain)) continue;
       found_.set_vms(found_.vms() + 1);
       if (!check_enrolment(host, domain)) continue;
-      ++to_enrol;
+      to_enrol += is_enrolled_by_a_job(model_, host, domain) ? 0 : 1;
       check_move(host, domain);
     }
     if (to_enrol > 0) {
@@ -103,14 +104,6 @@ class Assessor {
     finding.set_detail(detail);
     finding.set_advice(advice_for(reason));
     finding.set_blocks(reason != Finding::would_be_split && reason != Finding::not_checked);
-  }
-
-  // A census lists a domain for a moment after it has got its guest.
-  bool is_being_enrolled(const Host& host, const UnknownDomain& domain) const {
-    return std::ranges::any_of(*host.vms, [&](const Vm* vm) {
-      return vm->status->is_alive() && vm->spec->has_machine() &&
-             wire::domain_name_of(*vm->spec) == domain.name();
-    });
   }
 
   // Returns whether it might be enrolled.

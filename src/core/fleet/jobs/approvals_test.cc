@@ -97,6 +97,7 @@ TEST_F(Approvals, AHostsTokenReachesOnlyThatHostsVms) {
            std::string("release_vm: 'web'"),
            std::string("label_vm { vm: 'web' remove: 'approved_by' }"),
            std::string("cancel_job: 'job'"),
+           std::string("cancel_job: 'to-come'"),
            std::string("cordon_host { host: 'r0h1' }"),
            std::string("create_vm { id: 'new' host: 'r0h1' memory_mib: 16 machine {} }"),
            std::string("submit_job { id: 'own' request { kind: migrate vm: 'web' } }"),

@@ -84,8 +84,8 @@ void add_blocked_hosts(const Model& model, const api::JobRequest& request, api::
     plan.set_fits(false);
     api::Waiting entry;
     entry.set_host(host.name());
-    entry.set_fits_nowhere(host.status->has_unknown_domains &&
-                           !has_policies_for_domains(model, request, host));
+    const bool fails_the_job =
+        host.status->has_unknown_domains && !has_policies_for_domains(model, request, host);
     if (!host.status->has_unknown_domains) {
       entry.set_vm("*");
       entry.set_reason("it " + why);
@@ -93,8 +93,8 @@ void add_blocked_hosts(const Model& model, const api::JobRequest& request, api::
     }
     for (const wire::Census::Domain& domain : host.report->census().domains()) {
       entry.set_vm(domain.name());
-      const bool is_stray = guest_of_stray(model, host, domain) != nullptr;
-      entry.set_fits_nowhere(!is_stray);
+      const bool is_stray = is_enrolled_by_a_job(model, host, domain);
+      entry.set_fits_nowhere(fails_the_job && !is_stray);
       entry.set_reason(
           is_stray
               ? fmt::format("it runs on {} outside Ferry, and the job would enrol it again", id)

@@ -283,8 +283,8 @@ Reply create(Model& model, const api::VmRequest& request) {
   // A domain runs though its guest has shut down, as after `virsh snapshot-revert` or `migrate`.
   const Host* named = find(model.hosts(), request.host());
   for (const Vm* first : earlier) {
-    if (enrols && request.uid().empty() && first->spec->has_machine() && is_off(*first) &&
-        named != nullptr && (&first->host() == named || has_domain_of(*named, *first))) {
+    if (enrols && request.uid().empty() && named != nullptr &&
+        may_have_started_on(*named, *first)) {
       again = first;
     }
   }

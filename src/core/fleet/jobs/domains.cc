@@ -1,9 +1,13 @@
 #include "core/fleet/jobs/domains.h"
 
 #include "core/fleet/jobs/commands.h"
+#include "core/fleet/jobs/objection.h"
 #include "core/fleet/jobs/replies.h"
+#include "core/fleet/model/unknown_domains.h"
 #include "wire/census.h"
+#include "wire/domain_names.h"
 #include "wire/features.h"
+#include "wire/vm.h"
 
 namespace ferry::fleet {
 namespace {
@@ -13,6 +17,7 @@ using Error = api::Reply::Error;
 
 constexpr Duration kTimeToRelease = 30s;
 constexpr Duration kBetweenEnrolments = 30s;  // of a domain that its host has refused
+constexpr Duration kBetweenRestores = 3s;     // likewise; ferry-emulator waits only 20 s
 
 void learn_uuid(Model& model, const Vm& vm) {
   if (!vm.intent->domain_uuid.empty() || vm.status->state != api::Vm::running) return;
@@ -75,8 +80,9 @@ bool runs_only_on(const Model& model, const Host& host, const Vm& vm) {
 void enrol(Model& model, const Host& host, const Domain& domain, const Vm& vm,
            const std::string& workload) {
   if (vm.intent->deletes()) return;
+  const Duration pause = domain.is_restoring() ? kBetweenRestores : kBetweenEnrolments;
   if (vm.status->state == api::Vm::failed && vm.intent->found_at &&
-      model.awake() < *vm.intent->found_at + kBetweenEnrolments) {
+      model.awake() < *vm.intent->found_at + pause) {
     return;
   }
   api::Command command;
@@ -94,7 +100,7 @@ void enrol(Model& model, const Host& host, const Domain& domain, const Vm& vm,
 // this host has run nowhere else since it was saved. And it can't be started elsewhere once it has
 // been enrolled here. The rules of a creation cover a store that has gone back.
 const Vm* guest_that_may_be_restored(const Model& model, const Host& host, const Domain& domain) {
-  for (const Vm* vm : model.vms_called(domain.name())) {
+  for (const Vm* vm : model.vms_called(wire::guest_name_for(domain.name()))) {
     const auto runs_it = [&](const auto& entry) {
       const Host& other = entry.second;
       return &other != &host && has_domain_of(other, *vm) && has_started(other, vm->name());
@@ -108,15 +114,23 @@ const Vm* guest_that_may_be_restored(const Model& model, const Host& host, const
   return nullptr;
 }
 
+// Null unless a job would enrol the domain again.
+const Vm* guest_of_stray(const Model& model, const Host& host, const Domain& domain) {
+  if (domain.is_released() || domain.is_restoring() || !may_enrol_again(host)) return nullptr;
+  for (const Vm* vm : model.vms_called(wire::guest_name_for(domain.name()))) {
+    if (is_off(*vm) && !vm->intent->was_released && runs_only_on(model, host, *vm)) return vm;
+  }
+  return nullptr;
+}
+
 void take_in(Model& model, const Host& host, const Domain& domain) {
   if (domain.is_restoring()) {
     const Vm* saved = guest_that_may_be_restored(model, host, domain);
     if (saved != nullptr) enrol(model, host, domain, *saved, wire::kRestoringDomain);
     return;
   }
-  if (host.status->job == nullptr || host.phase() > Phase::LATCHING) return;
-  const Vm* vm = guest_of_stray(model, host, domain);
-  if (vm != nullptr && runs_only_on(model, host, *vm)) {
+  if (host.status->job == nullptr) return;
+  if (const Vm* vm = guest_of_stray(model, host, domain)) {
     enrol(model, host, domain, *vm, wire::running_domain_workload(vm->intent->owners_stay));
   }
 }
@@ -133,12 +147,21 @@ bool has_domain_of(const Host& host, const Vm& vm) {
   return !uuid.empty() && wire::uuid_in(host.report->census(), vm.name()) == uuid;
 }
 
-const Vm* guest_of_stray(const Model& model, const Host& host, const Domain& domain) {
-  if (domain.is_released() || domain.is_restoring()) return nullptr;
-  for (const Vm* vm : model.vms_called(domain.name())) {
-    if (is_off(*vm) && !vm->intent->was_released && has_domain_of(host, *vm)) return vm;
-  }
-  return nullptr;
+bool may_have_started_on(const Host& host, const Vm& vm) {
+  return vm.spec->has_machine() && is_off(vm) && (&vm.host() == &host || has_domain_of(host, vm));
+}
+
+bool is_being_enrolled(const Host& host, const Domain& domain) {
+  return std::ranges::any_of(*host.vms, [&](const Vm* vm) {
+    return vm->status->is_alive() && vm->spec->has_machine() &&
+           wire::domain_name_of(*vm->spec) == domain.name();
+  });
+}
+
+bool is_enrolled_by_a_job(const Model& model, const Host& host, const Domain& domain) {
+  return guest_of_stray(model, host, domain) != nullptr &&
+         failed_enrolment_of(model, host, domain) == nullptr &&
+         objection_to_enrolment(model, host, spec_of(model, host, domain)).empty();
 }
 
 bool may_enrol_again(const Host& host) {

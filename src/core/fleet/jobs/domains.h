@@ -12,8 +12,12 @@ namespace ferry::fleet {
 bool is_off(const Vm& vm);
 // Whether the host's domain of the guest's name is known to be that guest's.
 bool has_domain_of(const Host& host, const Vm& vm);
-// Its guest, if it is a stray that a job would enrol again. Otherwise null.
-const Vm* guest_of_stray(const Model& model, const Host& host, const wire::Census::Domain& domain);
+// So a running domain of the guest's name on that host is that VM, started again or migrated there.
+bool may_have_started_on(const Host& host, const Vm& vm);
+// A census lists a domain for a moment after it has got its guest.
+bool is_being_enrolled(const Host& host, const wire::Census::Domain& domain);
+// It is a stray, and nothing is known to stand against its enrolment. So it needs no policy.
+bool is_enrolled_by_a_job(const Model& model, const Host& host, const wire::Census::Domain& domain);
 // Though it takes no other guest. Its agent has the same rule.
 bool may_enrol_again(const Host& host);
 

@@ -32,6 +32,20 @@ TEST_F(Domains, AStrayIsEnrolledOnceItIsInAJobsWay) {
   EXPECT_THAT(rig.vm("web").labels(), ::testing::ElementsAre("app=web"));
 }
 
+TEST_F(Domains, NoPolicyIsFollowedForAStray) {
+  api::Rules rules;
+  rules.add_policies()->set_name("all");
+  rules.mutable_policies(0)->set_if_unmovable(api::Rules::Policy::skip_host);
+  rig.cell->set_rules(rules);
+  shut_down();
+  start_outside_ferry("r0h1");
+  rig.run(1s);
+  rig.submit(R"(kind: rolling hosts: "r0h1" max_hosts_down: 1 patch_level: "new")");
+  EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+  EXPECT_EQ(rig.host("r0h1").patch_level(), "new");
+  EXPECT_EQ(rig.vm("web").state(), api::Vm::running);
+}
+
 TEST_F(Domains, ANamesakeIsNoStray) {
   shut_down();
   start_outside_ferry("r0h1", "5f1c0000-0000-4000-8000-000000000002");

@@ -37,7 +37,7 @@ bool is_within_its_token(const Model& model, const api::Command& command) {
     }
     case Command::kCancelJob: {
       const Job* job = find(model.jobs(), command.cancel_job());
-      return job == nullptr || made(*job);
+      return job != nullptr && made(*job);  // or its fence could keep out a part that is to come
     }
     case Command::kAbortMigration:
       return sends(command.abort_migration());

@@ -6,7 +6,7 @@
 
 namespace ferry::fleet {
 
-// Also true if the command has no such token, or if its subject does not exist.
+// Also true if the command has no such token, or if its guest or move does not exist.
 bool is_within_its_token(const Model& model, const api::Command& command);
 
 }  // namespace ferry::fleet

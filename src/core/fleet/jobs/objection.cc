@@ -11,10 +11,6 @@
 
 namespace ferry::fleet {
 
-bool is_off_on(const Vm& vm, std::string_view host) {
-  return vm.spec->has_machine() && is_off(vm) && vm.host().id == host;
-}
-
 bool has_failed_for_good(const Vm& vm) {
   return vm.status->recorded.life == Life::FAILED && !vm.status->moving && !vm.status->has_image;
 }
@@ -58,8 +54,11 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
 std::string objection_to_enrolment(const Model& model, const Host& host, wire::VmSpec spec) {
   if (!is_valid_name(spec.name())) return wire::kRuleForDomainNames;
   for (const Vm* other : model.vms_called(spec.name())) {
-    if (is_off_on(*other, host.id) || has_failed_for_good(*other)) continue;
-    return "there is already a VM '" + spec.name() + "'";
+    if (may_have_started_on(host, *other)) {
+      spec.set_restarted_as(other->status->recorded.generation + 1);
+    } else if (!has_failed_for_good(*other)) {
+      return "there is already a VM '" + spec.name() + "'";
+    }
   }
   const Result<> known = wire::take_outline(host.report->census(), spec);
   const std::string why = known ? objection(model, host, spec) : known.error();

@@ -7,8 +7,6 @@
 
 namespace ferry::fleet {
 
-// So a running domain of its name there is that VM, started again.
-bool is_off_on(const Vm& vm, std::string_view host);
 // So a new guest may have its name.
 bool has_failed_for_good(const Vm& vm);
 

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/fleet/jobs/blocked_hosts.h"
+#include "core/fleet/jobs/domains.h"
 #include "core/fleet/jobs/guard.h"
 #include "core/fleet/jobs/objection.h"
 #include "core/fleet/jobs/patience.h"
@@ -71,6 +72,7 @@ std::vector<Holdout> find_domains(const Model& model, const api::JobRequest& req
                                   const Host& host) {
   std::vector<Holdout> found;
   for (const UnknownDomain& domain : host.report->census().domains()) {
+    if (is_being_enrolled(host, domain) || is_enrolled_by_a_job(model, host, domain)) continue;
     const Vm* failed = failed_enrolment_of(model, host, domain);
     Holdout& one = found.emplace_back();
     one.host = &host;

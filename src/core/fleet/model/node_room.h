@@ -16,7 +16,7 @@ wire::Seats with_unbound_memory(wire::Seats seats, const wire::VmSpec& guest);
 // For a host that limits its vCPUs. It comes after that.
 wire::Seats with_vcpus(wire::Seats seats, const wire::VmSpec& guest);
 
-// Adds the seat of the guest's local disks, if it has any. It must be the last to be added.
+// Adds the seat of the guest's local disks, if it has any. It comes after that too.
 wire::Seats with_disks(wire::Seats seats, const wire::VmSpec& guest);
 
 // Less what is on its way there.

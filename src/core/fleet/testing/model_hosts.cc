@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "wire/census.h"
 #include "wire/features.h"
 #include "wire/receipt.h"
 #include "wire/vm.h"
@@ -238,7 +239,9 @@ void ModelHosts::step() {
       if (image.guest.state() == Guest::BOOTING) image.guest.set_state(Guest::RUNNING);
       if (image.inbound) step_inbound(host, image);
     }
-    if (host.draining && host.images.empty()) host.self.set_safe_to_reboot(true);
+    if (host.draining && host.images.empty() && wire::is_clear(host.self.census())) {
+      host.self.set_safe_to_reboot(true);
+    }
     if (host.self.safe_to_reboot()) host.self.set_stays_closed(true);
   }
 }
