@@ -1,6 +1,6 @@
 # Groups for running VMs, and vCPUs
 
-**Problem.** An evacuation put two enrolled replicas on one host, and a guest of 32 vCPUs was planned beside another although an idle host had room. Nothing here has been measured yet.
+**Problem.** An evacuation put two enrolled replicas on one host, and a guest of 32 vCPUs was planned beside another although an idle host had room.
 
 ## A group is a label
 A guest's spec is fixed for life but for its labels: a source refuses a move whose order describes any other change. Labels also outlast a restored store, on the guest's host and on its neighbours.

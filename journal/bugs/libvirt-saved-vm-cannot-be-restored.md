@@ -8,7 +8,10 @@
 
 **Fix.** The restore asks the leader. libvirt's hook leaves a file that has `ferry-emulator` wait, and the census lists the domain as restoring. The leader enrols it on that host if its guest is off,
 and last ran there. That is an ordinary start by uid, so it excludes any other, and an old store is dealt with as for those. For a VM that was saved with the stock emulator, the hook first changes the XML.
-The cost is that a resume needs a leader, and takes some seconds more, which have yet to be measured.
+The cost is that a resume needs a leader, and takes some seconds more.
+
+**What the first runs changed.** Each restore lost 4 s to a question that libvirt does not answer in a restore. One that failed left a guest that waited for ever, and kept the VM from starting elsewhere: that guest now ends.
+A VM with a device that its host does not allow was refused, though it had run there: it is now restored, and is unmovable as before.
 
 **The first fix,** which stays. As a restore begins, libvirt's hook makes a second link to the managed save. It removes that once the domain has run on this host. So whoever removes the save after a refusal destroys nothing.
 

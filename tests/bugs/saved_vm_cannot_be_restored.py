@@ -2,9 +2,11 @@
 
     deleted   its host is safe to reboot, so the restore is refused. The saved state is then removed, as Nova does. It must still come back from the hook's link
     awaited   it is enrolled for that restore, and so must come straight back under Ferry
+    damaged   (with `file`) its first restore fails, and must leave no guest that waits for it
     twin      it is started afresh on another host, so the old one must refuse, and keep its memory (P97)
     file      (with `twin`) it is saved by `virsh save`
     enrolled  it was enrolled as it ran, and has not moved
+    plugged   it has been given a disk with which it can't move
 """
 
 import sys
@@ -16,6 +18,7 @@ from libvirt_rig import run
 from small_vms import Rack, new_disk, one_line
 
 from tests.integration.rigs.real_vms import STORAGE
+from tests.lab import sandbox
 from tests.lab.linux.domain import disk_xml, domain_xml
 
 FILE = STORAGE / "saved" if "file" in sys.argv else None
@@ -47,6 +50,11 @@ def check():
         assert not (why := rack.shift("web", b, 60)), why
         until(lambda: "web" not in a.libvirt.domains(), "its old copy to end", 60)
     until(lambda: virsh("domstate") == "running", "libvirt to show it", 60)
+    until(lambda: "ferry-emulator" in virsh("dumpxml", "--inactive"), "its definition", 60)
+    if "plugged" in sys.argv:
+        (extra := sandbox.ROOT / "extra").write_bytes(bytes(1 << 20))
+        assert "error" not in (said := virsh("attach-disk", extra, "vdb")), said
+        until(lambda: rack.get("vms/web").get("unmovable"), "Ferry to notice", 60)
     uid, definition = rack.get("vms/web")["uid"], rack.file(virsh("dumpxml", "--inactive"))
     until(lambda: (virsh("save", FILE) if FILE else virsh("managedsave")) == "", "the save", 60)
 
@@ -61,6 +69,15 @@ def check():
         is_there = FILE.exists() if FILE else "web" in b.libvirt.domains("--with-managed-save")
         return None if is_there else "the refusal has removed its saved state"
 
+    if "damaged" in sys.argv:
+        until(lambda: rack.shown("web")[0] == "shut_down", "Ferry to notice", 60)
+        whole, generation = FILE.read_bytes(), rack.get("vms/web")["generation"]
+        FILE.write_bytes(whole[: whole.index(b"QEVM") + 1000])
+        assert "error" in (said := restore()) and REFUSAL not in said, said
+        is_off = lambda vm: vm["state"] == "shut_down" and vm["generation"] > generation
+        if not within(60, lambda: is_off(rack.get("vms/web"))):
+            return f"its failed restore has left it {rack.shown('web')}"
+        FILE.write_bytes(whole)
     if "awaited" in sys.argv:
         enrol(b)
     if "deleted" in sys.argv:
@@ -86,7 +103,9 @@ def check():
     if not within(60, lambda: rack.shown("web")[0] == "running"):
         return f"its enrolment did not take it: {rack.shown('web')}"
     assert rack.get("vms/web")["uid"] == uid
-    if why := rack.shift("web", a, 90):
+    if "plugged" in sys.argv:
+        until(lambda: "extra" in rack.get("vms/web").get("unmovable", ""), "the reason", 60)
+    elif why := rack.shift("web", a, 90):
         return f"it does not move again: {why}"
 
 

@@ -2,10 +2,14 @@
 
     enrolled  it is released, and must run on in the same QEMU and then migrate under plain libvirt
     moved     the same, for one whose QEMU Ferry has started
+    crash     (with either) its ferry-qemu dies before the agent has heard of the release
     migrated  it is migrated with no release, and `ferry enrol` must make it the same guest again
     job       the same, but an evacuation of its new host must do that by itself
 """
 
+import os
+import signal
+import socket
 import sys
 
 from fleet import until
@@ -15,10 +19,31 @@ from small_vms import Rack, new_disk, one_line
 
 from tests.lab.linux.domain import disk_xml, domain_xml
 
+RELEASE = bytes.fromhex("823200")  # as a GuestCommand
+
+
+def release_unheard(host):
+    os.kill(host.process.pid, signal.SIGSTOP)
+    folder = os.open(next(host.run_dir.glob("guests/web@*")), os.O_PATH)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as link:
+        link.connect(f"/proc/self/fd/{folder}/socket")
+        is_done = lambda: link.send(RELEASE) and b"it was released" in link.recv(1 << 16)
+        until(is_done, "its release", 60)
+    assert host.kill_guest("web")
+    until(lambda: not host.guests(), "its process to end", 60)
+    os.kill(host.process.pid, signal.SIGCONT)
+
 
 def check_release(rack, here, there):
     boot = here.libvirt.virsh("domid", "web")
-    if (done := rack.ferry("release all")).returncode:
+    if "crash" in sys.argv:
+        release_unheard(here)
+        until(
+            lambda: (vm := rack.get("vms/web")).get("released") or vm["state"] == "lost", "it", 60
+        )
+        if not rack.get("vms/web").get("released"):
+            return f"it runs on, but is shown as {rack.shown('web')}"
+    elif (done := rack.ferry("release all")).returncode:
         return f"it can't be released: {one_line(done.text)}"
     until(lambda: rack.get(f"hosts/{here.name}").get("unknown_domains"), "its guest to go", 60)
     now = here.libvirt.virsh("domid", "web"), here.libvirt.virsh("domstate", "web")

@@ -42,6 +42,14 @@ TEST_F(HostRelease, ItsVmIsSpared) {
   EXPECT_EQ(report.outcomes(0).reason(), wire::kReleased);
 }
 
+TEST_F(HostRelease, AProcessThatEndsBeforeItsAnswerLosesNoGuest) {
+  order_release();
+  host->on_exit(guest, wire::kReleased);
+  const wire::Report report = host->report();
+  ASSERT_EQ(report.outcomes_size(), 1);
+  EXPECT_TRUE(report.outcomes(0).shut_down());
+}
+
 TEST_F(HostRelease, AVmThatShutsDownInsteadIsEnded) {
   order_release();
   end_with("the guest shut itself down");

@@ -68,7 +68,7 @@ void Guest::on_process_end() {
 }
 
 bool Guest::outlives_its_process() const {
-  if (!is_ours() || truncated_ || foreign_ram() == nullptr) return false;
+  if (!is_ours() || truncated_ || foreign_ram() == nullptr || is_released(folder_)) return false;
   return !foreign_ram()->is_gone() ||
          (!has_had_last_process_ && !delete_by() && !tombstone().id().empty() &&
           !tombstone().shut_down() && has_ended_unseen(folder_, *block_));

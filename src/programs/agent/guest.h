@@ -83,6 +83,9 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   void on_userfault(Fd descriptor);
   Result<> take_descriptors(const wire::GuestStatus& status, std::vector<Fd>& fds);
 
+  // Its process has said that it has left its VM to libvirt. Nothing may end that VM any more.
+  static bool is_released(const std::filesystem::path& folder);
+
   // guest_placement.cc
   bool draws_on_pools() const { return wire::pooled_pages(spec().regions()) > 0; }
   Result<> place();

@@ -19,6 +19,8 @@ class Server {
   // For a domain that is not under Ferry yet: refuses all work, until `fd` is readable, or
   // nothing has happened for `quiet_ms`.
   void stand_by(int fd, int quiet_ms = -1);
+  // For such a domain that will not come after all: says that the guest has shut down.
+  [[noreturn]] void give_up(const char* ending);
   // The second thread calls `on_end` once QEMU has ended, unless the VM had shut down.
   [[noreturn]] void run(Driver& vm, std::function<void(std::string reason)> on_end);
 
@@ -54,7 +56,7 @@ class Server {
   uint64_t accepted_ = 0;
   const Fd task_added_;
   std::atomic<uint64_t> agent_ = 0;  // the newest connection that has tried to change anything
-  std::atomic<bool> is_released_ = false;
+  std::atomic<const char*> ending_ = nullptr;  // why the guest has ended, though no QEMU has
   Mutex mutex_;
   std::deque<Task> tasks_ FERRY_GUARDED_BY(mutex_);
 };

@@ -52,11 +52,6 @@ bool has_started(const libvirt::Handle& domain) {
          reason == VIR_DOMAIN_PAUSED_DUMP;
 }
 
-bool is_being_restored(const HostSettings& host, const std::string& domain) {
-  const auto sign = status_file_of(host.libvirt, domain).replace_extension(kRestoringExtension);
-  return ::access(sign.c_str(), F_OK) == 0;
-}
-
 Result<> add_identities(const libvirt::Connection& connection, wire::Census& census) {
   const Result<std::vector<libvirt::Handle>> domains = libvirt::list(connection.get());
   if (!domains) return fail(domains.error());
@@ -110,7 +105,8 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
         .id = xml.child("domain").attribute("id").as_uint(),
         .is_under_ferry = entry.under_ferry(),
         .disks = select(xml, "domain/devices/disk//source/@file")};
-    entry.set_is_restoring(entry.under_ferry() && is_being_restored(host, entry.name()));
+    entry.set_is_restoring(entry.under_ferry() &&
+                           is_being_restored(host, ::virDomainGetName(domain.get())));
     outlines.push_back(entry.under_ferry() && !entry.is_restoring() ? "" : outline_of(*text));
     pins.push_back(wire::read_pins(xml.child("domain")).value_or(wire::Pins()));
   }
@@ -143,6 +139,11 @@ Result<wire::Census> connect_for_census(const HostSettings& host, libvirt::Conne
 }
 
 }  // namespace
+
+bool is_being_restored(const HostSettings& host, const std::string& domain) {
+  const auto sign = status_file_of(host.libvirt, domain).replace_extension(kRestoringExtension);
+  return ::access(sign.c_str(), F_OK) == 0;
+}
 
 bool serve_census(const HostSettings& host) {
   constexpr int kAgent = 3;

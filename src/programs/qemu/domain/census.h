@@ -8,4 +8,7 @@ namespace ferry::qemu {
 // It only reads. False if descriptor 3 is no socket.
 bool serve_census(const HostSettings& host);
 
+// From the moment that libvirt begins to restore it, until it runs or has failed to.
+bool is_being_restored(const HostSettings& host, const std::string& domain);
+
 }  // namespace ferry::qemu

@@ -97,6 +97,7 @@ Domain::Domain(HostSettings host, guest::Identity identity, std::filesystem::pat
       arrival_(host_.libvirt, identity_.vm.value) {}
 
 Result<> Domain::check(const Description& description) {
+  kvm_ = select_one(parse_xml(description.live), "domain/@type") == "kvm";
   if (Result<> all = identity_.incoming ? libvirt::check_migration_calls() : Result<>(); !all) {
     return all;
   }
@@ -118,7 +119,6 @@ Result<> Domain::check(const Description& description) {
     reasons.push_back(fmt::format("the domain's <name> is not '{}'", identity_.vm.value));
   }
   if (!reasons.empty()) return fail(join(reasons));
-  kvm_ = select_one(parse_xml(description.live), "domain/@type") == "kvm";
   if (!identity_.incoming) return {};
 
   offered_digest_ = description.digest();

@@ -209,6 +209,11 @@ void LibvirtView::tend(bool is_suspended, bool has_all_pages) {
   }
 }
 
+bool LibvirtView::is_settled() const {
+  return !sleeps_for_handover_ && !is_arriving_ && !devices_are_untold_ && !doubts_ &&
+         claim_at_ == Time::max();
+}
+
 // The events by which libvirt follows what a guest does with its devices. A Load causes none.
 std::vector<std::string> LibvirtView::describe_devices() {
   std::vector<std::string> events;

@@ -49,6 +49,8 @@ class LibvirtView {
   void on_run();
   // About once a second, while the VM is this host's to run.
   void tend(bool is_suspended, bool has_all_pages);
+  // libvirt and QEMU then work together as if Ferry were not there.
+  bool is_settled() const;
 
  private:
   Result<> claim();

@@ -21,6 +21,7 @@ namespace {
 constexpr const char* kNoLogWhileSuspended =
     "it is suspended, and QEMU's dirty log needs a VM that runs";
 constexpr Duration kTimeToFailAgain = 100ms;
+constexpr Duration kTimeToSettle = 3s;
 constexpr int64_t kNoBandwidthLimit = int64_t{1} << 40;
 constexpr int64_t kLongestDowntimeMs = 2'000'000;
 constexpr int64_t kUsualDowntimeMs = 300;  // QEMU's default
@@ -215,15 +216,22 @@ Result<> Vm::resume() {
 }
 
 Result<> Vm::release() {
-  if (state_ != State::kRunning || was_awaiting_pages_ || status().tracking()) {
+  if (state_ != State::kRunning || was_awaiting_pages_ || ram_->is_tracking()) {
     return fail("it is stopped, or its last move has yet to end");
   }
-  if (Result<> handed = domain_.release(); !handed) return handed;
-  qemu_.let_go();
+  if (saved_state_) return fail("a move of it failed while it was suspended: resume it first");
+  if (Result<> tidied = logged_->tracking().tidy(); !tidied) return tidied;
+  // Nobody would end what a move has left, such as QEMU's refusal to migrate.
+  for (const Time give_up_at = now() + kTimeToSettle; !libvirt_.is_settled(); ping()) {
+    if (now() > give_up_at) return fail("libvirt has yet to see the end of its last move");
+    std::this_thread::sleep_for(50ms);
+  }
   // Its snapshots name ferry-emulator, which would refuse a revert after libvirt had ended the VM.
   Keeper keeper;
   std::ignore = own_ram::allow(keeper, domain_.host(), identity_.vm.value);
-  return {};
+  Result<> handed = domain_.release();
+  handed ? qemu_.let_go() : own_ram::withdraw(identity_.vm.value);
+  return handed;
 }
 
 Result<> Vm::halt() {
