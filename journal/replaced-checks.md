@@ -644,4 +644,9 @@ For the others, `prepared_moves_test.cc` gives the move up, loses that write, an
 `Passes.OneThatWasHinderedIsMadeAgainButNotForEver` stays beside them, to show that a `Source` tells the rule of an outage. Its own number depends on the rates after each resume, and is not yet pinned.
 ## A restore that the leader allows
 `saved_vm_cannot_be_restored deleted` needs a refused restore, which a restore with no enrolment no longer is. It now evacuates the host first, and demands all that it did.
-The case with no argument, and `twin enrolled`, are no longer expected to fail. `enrolled` and `file` are new. This has had no independent check yet.
+The case with no argument, and `twin enrolled`, are no longer expected to fail. `enrolled plugged` and `file damaged` are new. Each case now waits, before its save, until the definition names `ferry-emulator`.
+A model that did not write the first change has read it, and found it as strict. The wait has had no independent check yet.
+
+## Operations that need an orchestrator
+`test_the_tests_above_used_every_operation` leaves out `release`, `offer`, `approve` and `refuse`, which need a real VM. `orchestrator_is_not_asked` uses each, and holds its answer to the same schema.
+The unit tests' model of a host no longer says "safe to reboot" while its census lists a domain, which no agent does. Neither change has had an independent check yet.

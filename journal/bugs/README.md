@@ -30,8 +30,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
-## Partly fixed (15)
-## Partly fixed (13)
+## Partly fixed (14)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
@@ -39,7 +38,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [cells-shared-guest-is-listed-twice](cells-shared-guest-is-listed-twice.md) | a guest was listed twice for good after one end of its move had changed cells |
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-running-domain-is-not-taken](libvirt-running-domain-is-not-taken.md) | domains that libvirt moves could not be enrolled |
-| [libvirt-saved-vm-cannot-be-restored](libvirt-saved-vm-cannot-be-restored.md) | a VM could not be restored after `virsh managedsave`, and Nova then deleted its memory |
 | [libvirt-storage-blip-kills-a-vm-that-goes-back](libvirt-storage-blip-kills-a-vm-that-goes-back.md) | a second of failed reads in a handover ended the source's QEMU, or a disk |
 | [passes-unreadable-page](passes-unreadable-page.md) | one unreadable page stopped a move for ever, and the network was blamed |
 | [rolls-faulty-switch-halts-a-roll-later](rolls-faulty-switch-halts-a-roll-later.md) | a roll halted for a switch that it had seen fail without the patch |
@@ -50,14 +48,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (765)
-## Fixed (763)
-## Fixed (762)
-## Fixed (754)
-## Fixed (766)
-## Fixed (767)
-## Fixed (764)
-## Fixed (766)
+## Fixed (773)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -177,6 +168,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [api-long-reads-of-events-hold-it-up](api-long-reads-of-events-hold-it-up.md) | a viewer's long reads of the events held up every other request |
 | [api-older-leader-overlooks-a-uid](api-older-leader-overlooks-a-uid.md) | a leader of 0.4.0 overlooked the uid of a VM that was to start again |
 | [api-one-key-starts-two-jobs](api-one-key-starts-two-jobs.md) | two requests with one key both started |
+| [api-orchestrator-is-not-asked](api-orchestrator-is-not-asked.md) | a job moved an orchestrator's VM without its knowledge, and its driver needed an admin's token on every host |
 | [api-overload-is-never-refused](api-overload-is-never-refused.md) | under overload, changes time out and are carried out anyway |
 | [api-receipt-before-its-change](api-receipt-before-its-change.md) | a key's receipt was stored before its change |
 | [api-refused-request-acts-late](api-refused-request-acts-late.md) | a request that was refused was carried out by its late first copy |

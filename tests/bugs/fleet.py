@@ -76,10 +76,11 @@ class Fleet(Deployment):
         with self._history_lock:
             self.history.write(json.dumps({"time": time.time()} | facts) + "\n")
 
-    def call(self, method, path, body=None, key=None):
+    def call(self, method, path, body=None, key=None, token=None):
         """(status, answer) from the first controller that has one, or (None, {})."""
         tls = ssl.create_default_context(cafile=credentials.AUTHORITY)
-        headers = {"Authorization": "Bearer " + credentials.ADMIN_TOKEN.read_text().strip()}
+        token = token or credentials.ADMIN_TOKEN.read_text().strip()
+        headers = {"Authorization": "Bearer " + token}
         headers |= {"Content-Type": "application/json"} | ({"Idempotency-Key": key} if key else {})
         for controller in [c for c in self.controllers.values() if c.undisturbed]:
             asked = time.time()

@@ -1,6 +1,7 @@
 """What the scripts beside this file share: one rack whose hosts have a libvirtd each, and tiny VMs."""
 
 import re
+import secrets
 import shutil
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from libvirt_rig import boot_sector
 
 from tests.integration.rigs.real_vms import STORAGE
 from tests.lab import system
+from tests.lab.fleet import credentials
 
 
 CONTROL = "control" in sys.argv
@@ -92,3 +94,13 @@ class Rack(Fleet):
     def shown(self, name):
         vm = self.get(f"vms/{name}")
         return vm["state"], vm.get("host"), vm.get("reason")
+
+
+class RackWithTokens(Rack):
+    """Each host has a token that is good for it alone."""
+
+    def start(self):
+        self.tokens = {host.name: secrets.token_hex(16) for host in self.all}
+        with credentials.TOKENS.open("a") as tokens:
+            tokens.writelines(f"host {name} {secret}\n" for name, secret in self.tokens.items())
+        super().start()

@@ -26,6 +26,10 @@ pytestmark = pytest.mark.xdist_group("api")  # they share one fleet, in this ord
 
 NEEDS_A_SLOW_MOVE = "POST", "/v1/migrations/{id}/abort"  # test_rolls.py has it
 NEEDS_A_REAL_VM = ("GET", "/v1/vms/{id}/console")  # test_linux_fleet.py has one
+# tests/bugs/orchestrator_is_not_asked.py holds these to the same schemas.
+NEED_AN_ORCHESTRATOR = {("POST", "/v1/vms/{id}/release")} | {
+    ("POST", "/v1/migrations/{id}/" + answer) for answer in ("offer", "approve", "refuse")
+}
 EVACUATE = {"kind": "evacuate", "hosts": ["a0"]}
 VM = {"id": "new", "memory_mib": GUEST_MIB}
 
@@ -319,4 +323,5 @@ def test_a_controller_with_no_rules_file_serves_no_rules(api):
 def test_the_tests_above_used_every_operation(api):
     for path in "/healthz", "/readyz", "/metrics":
         api.get(path)
-    assert CheckedClient.succeeded == set(OPERATIONS) - {NEEDS_A_REAL_VM, NEEDS_A_SLOW_MOVE}
+    elsewhere = {NEEDS_A_REAL_VM, NEEDS_A_SLOW_MOVE} | NEED_AN_ORCHESTRATOR
+    assert CheckedClient.succeeded == set(OPERATIONS) - elsewhere
