@@ -1,7 +1,7 @@
 # Working under an orchestrator
 
 **Problem.** With Debian 12's Nova, a move by Ferry left Nova's record on the old host. A deletion then erased a running VM's disk, and a hard reboot could start a second copy.
-A trial driver of 25 lines kept both records right, but needed an admin's token on every host, and could not pass on Nova's XML. What follows has not yet been run or measured.
+A trial driver of 25 lines kept both records right, but needed an admin's token on every host, and could not pass on Nova's XML.
 
 ## Every move waits for an approval
 There is one path, whoever wants the move. Ferry plans it, the driver on its source approves it with the destination's XML, and Nova does its own part before and after.
@@ -24,5 +24,18 @@ That and the manager's other private methods tie the package to one release of N
 
 **What is left.** A crash before the driver is called is Nova's own, and leaves its allocation to `nova-manage placement audit`. Each host asks its leader three questions every 5 s, which has not been tried at 6,000 hosts.
 
+## What Nova's source and the first runs showed
+| as first written | what went wrong | now |
+| --- | --- | --- |
+| A closed host used the libvirt driver's `_set_host_enabled`. | That also stops the driver from unmounting volumes, just as a host is emptied. In the lab it disabled the wrong service, and the roll never ended. | The driver disables the service itself. |
+| A deletion that came too late raised an ordinary error. | Nova then removes the ports of the VM that runs on. | It raises the one error after which Nova does not. |
+| A deletion went on as soon as the move was aborted. | By reading, Nova's rollback could give allocations back to an instance that had gone. | It waits for the rollback. |
+| Nova saw `pmsuspended`. | By reading, its periodic check stops such an instance if it has no task, as just after an abort. | The driver says "paused". |
+| A refused resume raised an ordinary error. | The instance went to ERROR. | It stays suspended. |
+| The end of a rescue used the XML that Nova had kept. | That names `ferry-emulator`, which refuses a start that nobody awaits. | The driver takes that out. |
+
+**Why CI does not run it.** The eight scenes took 45 to 125 s each on a machine with a load above 200, three at a time. That is too near five minutes, and the packages must be fetched and unpacked first.
+
 ## A token for one host
 The leader judges it, as part of the command, since a guest may move between a controller's look and the command. It can read all that a viewer can.
+It may cancel only a job that the leader has: the fence of a cancellation would otherwise keep out the part of another's job that was on its way.

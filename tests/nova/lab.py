@@ -1,21 +1,17 @@
-"""Runs scenes.py, which is Nova, beside two hosts of the lab, and makes the faults that it asks for.
-
-The arguments name scenes. With none, all are run. `./dev nova` fetches Nova and runs this.
-"""
+"""Runs one scene of scenes.py beside two hosts of the lab, and makes the faults that it asks for."""
 
 import json
 import os
-import secrets
 import shutil
 import subprocess
 import sys
 import threading
 from pathlib import Path
 
-from fleet import Fleet, in_background, sandbox, until
+from fleet import in_background, sandbox, until
 from in_its_kernel import IN_ITS_KERNEL
 from libvirt_rig import run
-from small_vms import Rack, new_disk
+from small_vms import RackWithTokens, new_disk
 
 from tests.integration.rigs.real_vms import STORAGE
 from tests.lab import system
@@ -27,45 +23,56 @@ NOVA = system.REPOSITORY / "build/nova/root"
 CUT_S = 5
 
 
-class Cloud(Rack):
-    def start(self):
-        """Each host gets a token that is good for it alone."""
-        self.tokens = {host.name: sandbox.ROOT / f"{host.name}.token" for host in self.all}
-        with credentials.TOKENS.open("a") as tokens:
-            for name, path in self.tokens.items():
-                path.write_text(secret := secrets.token_hex(16))
-                tokens.write(f"host {name} {secret}\n")
-        Fleet.start(self)
-
+class Cloud(RackWithTokens):
     def crash_leader(self):
         self.controllers[until(self.leader, "a leader", 60)].crash()()
 
     def cut_at_next_handover(self):
-        self.has_cut = False
+        self.is_cut = False
 
         def cut(hold):
             self.holds.on_hold = lambda later: later.release()
             threading.Timer(CUT_S, self.filters.cut([self.all[1].name], MAIN)).start()
-            self.has_cut = True
+            self.is_cut = True
             hold.release()
 
-        self.holds.on_hold = lambda hold: in_background(cut, hold)
+        self.on_hold_at("handover", lambda hold: in_background(cut, hold))
 
-    def check_that_it_has_cut(self):
-        assert self.has_cut, "no handover came"
+    def has_cut(self):
+        return self.is_cut
+
+    def on_hold_at(self, point, action):
+        self.holds.on_hold = lambda hold: action(hold) if hold.point == point else hold.release()
+
+    def hold_at(self, point):
+        self.held = []
+        self.on_hold_at(point, self.held.append)
+
+    def is_holding(self):
+        return bool(self.held)
+
+    def let_go(self):
+        self.holds.on_hold = lambda later: later.release()
+        for hold in self.held:
+            hold.release()
+
+    def release_all(self):
+        return self.ferry("release all").returncode
 
 
 def check():
     (instances := STORAGE / "instances").mkdir(parents=True)
     system.mount("tmpfs", instances, "size=20g")  # Nova wants to see free space
-    cloud = Cloud(devices="interface:ethernet", hold=["handover"])
+    cloud = Cloud(devices="interface:ethernet", hold=["prepare", "handover"])
     cloud.install_hooks()
     (settings := sandbox.ROOT / "nova/etc/nova").mkdir(parents=True)
     shutil.copy(NOVA / "usr/share/nova-common/api-paste.ini", settings)
     addresses = [each.place.address for each in cloud.controllers.values()]
     lab = {
         "uris": {host.name: host.libvirt.uri for host in cloud.all},
-        "tokens": {name: str(path) for name, path in cloud.tokens.items()},
+        "addresses": {host.name: host.place.address for host in cloud.all},
+        "hosts": {host.place.address: host.name for host in cloud.all},
+        "tokens": {name: str(cloud.file(secret)) for name, secret in cloud.tokens.items()},
         "controllers": [f"https://{address}:{API_PORT}" for address in addresses],
         "authority": str(credentials.AUTHORITY),
         "admin": str(credentials.ADMIN_TOKEN),
@@ -79,16 +86,20 @@ def check():
         "PATH": f"{NOVA}/usr/bin:{os.environ['PATH']}",
         "LD_LIBRARY_PATH": f"{NOVA}/usr/lib/x86_64-linux-gnu",
     }
-    command = [sys.executable, "-W", "ignore", HERE / "scenes.py", *sys.argv[1:]]
+    command = [sys.executable, "-W", "ignore", HERE / "scenes.py", sys.argv[1]]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
     with subprocess.Popen(command, env=os.environ | environment, **pipes) as nova:
         for line in nova.stdout:
-            if not line.startswith("fault "):
+            if not line.startswith("lab "):
                 print(line, end="", file=sys.stderr)
                 continue
-            getattr(cloud, line.split()[1])()
-            print("done", file=nova.stdin)
-    return f"scenes.py ended with {nova.returncode}" if nova.returncode else None
+            _, method, *arguments = line.split()
+            print(json.dumps(getattr(cloud, method)(*arguments)), file=nova.stdin)
+    if nova.returncode:
+        print(
+            *(cloud.ferry(each).text for each in ("status", "vms", "migrations")), file=sys.stderr
+        )
+        return f"the scene ended with {nova.returncode}"
 
 
 run(check)

@@ -184,3 +184,13 @@ def test_only_the_hosts_side_is_taken_from_novas_xml():
     novas = '<interface type="ethernet"><target dev="tap1"/><driver queues="2"/></interface>'
     fitted = '<interface type="ethernet"><alias name="net0"/><target dev="tap1"/></interface>'
     assert with_hosts_side(domain(ours), domain(novas)) == domain(fitted)
+
+
+def test_nova_has_the_host_closed_for_as_long_as_ferry_has():
+    ferry, cloud, closings = Ferry(), Cloud(), []
+    cloud.set_closed = closings.append
+    watcher = watcher_for(ferry, cloud)
+    for state in "in_service", "in_service", "draining", "patching", "in_service", "unreachable":
+        ferry.answers["hosts/a"] = {"state": state, "cell": "c"}
+        watcher.look_at_host()
+    assert closings == [None, "draining", "patching", None]  # the last service may have closed it

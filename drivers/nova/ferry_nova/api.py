@@ -74,7 +74,7 @@ class Api:
     def guest_of(self, name: str, uuid: str) -> Json | None:
         """Another cloud's VM may have that name. A guest lacks a UUID only in its first moments."""
         guests = [vm for vm in self.items("vms", vm=name) if vm.get("uuid", uuid) == uuid]
-        return max(guests, key=is_running, default=None)
+        return max(guests, key=is_running) if guests else None
 
 
 def is_running(guest: Json) -> bool:

@@ -13,15 +13,16 @@ from ferry_nova.watcher import Instance
 # From this version on the scheduler checks a host that is named. From 2.34 on its refusal would not
 # be in the answer.
 _MICROVERSION = "2.30"
+_CLOSED_BY_FERRY = "Ferry has it as "  # begins the reason of a service that the driver has disabled
 
 
 class Nova:
     def __init__(
-        self, host: str, carried: Container[str], take_instances: Callable[[bool, str], None]
+        self, host: str, carried: Container[str], tell_placement: Callable[[Any, Any], None]
     ) -> None:
         self._host = host
         self._carried = carried
-        self._take_instances = take_instances
+        self._tell_placement = tell_placement
 
     def instances(self) -> dict[str, Instance]:
         found = objects.InstanceList.get_by_host(context.get_admin_context(), self._host, [])
@@ -37,8 +38,19 @@ class Nova:
     def is_carrying(self, uuid: str) -> bool:
         return uuid in self._carried
 
-    def take_instances(self, takes: bool, reason: str) -> None:
-        self._take_instances(takes, reason)
+    def set_closed(self, state: str | None) -> None:
+        """The libvirt driver's own way would also stop it from unmounting volumes.
+
+        A service that somebody else has disabled is left as it is.
+        """
+        admin = context.get_admin_context()
+        service = objects.Service.get_by_compute_host(admin, self._host)
+        is_ours = (service.disabled_reason or "").startswith(_CLOSED_BY_FERRY)
+        if service.disabled == bool(state) or (service.disabled and not is_ours):
+            return
+        service.disabled, service.disabled_reason = bool(state), state and _CLOSED_BY_FERRY + state
+        service.save()
+        self._tell_placement(admin, service)
 
     def ask_to_migrate(self, uuid: str, destination: str) -> str:
         """A compute service can't reach the scheduler, so this goes through Nova's API."""

@@ -10,7 +10,7 @@ from xml.dom.minidom import Element
 
 # For each kind of element: the attributes and the children that join it to its host. These are among
 # those of src/wire/domain_change.cc.
-_HOSTS_SIDE = {
+_HOSTS_SIDE: dict[str, tuple[list[str], list[str]]] = {
     "disk": (["type"], ["auth", "iotune", "source"]),
     "interface": (["type"], ["bandwidth", "filterref", "source", "target", "virtualport", "vlan"]),
     "graphics": (["listen"], ["listen"]),
@@ -24,11 +24,11 @@ def with_hosts_side(offered: str, novas: str) -> str:
     ours, theirs = (minidom.parseString(xml).documentElement for xml in (offered, novas))
     assert ours is not None and theirs is not None
     _take(ours, theirs, [], ["cputune", "numatune"])
-    for pair in zip(_children(ours, "vcpu"), _children(theirs, "vcpu")):
-        _take(*pair, ["cpuset"], [])
+    for old, new in zip(_children(ours, "vcpu"), _children(theirs, "vcpu")):
+        _take(old, new, ["cpuset"], [])
     for kind, (attributes, children) in _HOSTS_SIDE.items():
-        for pair in zip(_devices(ours, kind), _devices(theirs, kind), strict=True):
-            _take(*pair, attributes, children)
+        for old, new in zip(_devices(ours, kind), _devices(theirs, kind), strict=True):
+            _take(old, new, attributes, children)
     return str(ours.toxml())
 
 

@@ -2,6 +2,7 @@
 
 import collections
 import functools
+import re
 import time
 import types
 from collections.abc import Callable
@@ -10,6 +11,7 @@ from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects, utils
+from nova.compute import power_state
 from nova.objects import base
 from nova.virt.libvirt import driver, guest, migration
 from oslo_log import log
@@ -29,6 +31,7 @@ PROGRESS_INTERVAL_S = 5
 # Between looks at Ferry: while the host is closed or a domain has just started, and otherwise.
 BUSY_INTERVAL_S, IDLE_INTERVAL_S, BUSY_AFTER_A_START_S = 1, 5, 30
 _ENDED = "completed", "failed", "cancelled", "error"
+_FERRYS_EMULATOR = re.compile("<emulator>[^<]*/ferry-emulator</emulator>")
 
 
 class FerryDriver(driver.LibvirtDriver):
@@ -52,7 +55,7 @@ class FerryDriver(driver.LibvirtDriver):
         self._ferry = Api(CONF.ferry.controllers, CONF.ferry.ca_file, CONF.ferry.token_file)
         self._notes = Notes(Path(CONF.state_path, "ferry", host))
         self._take_up_migrations()
-        cloud = Nova(host, self._carriers, self._set_host_enabled)
+        cloud = Nova(host, self._carriers, self._update_compute_provider_status)
         watcher = Watcher(self._ferry, cloud, host, CONF.ferry.owners_stay)
         tend = lambda: watcher.tend_guests(watcher.look_at_host())
         for task in tend, watcher.answer_moves:
@@ -104,6 +107,8 @@ class FerryDriver(driver.LibvirtDriver):
         manager = self._manager
         finish = functools.partial(manager._post_live_migration_update_host, source_bdms=volumes)
         roll_back = functools.partial(manager._rollback_live_migration, source_bdms=volumes)
+        while not manager.rt.compute_nodes:  # Nova's last steps need a service that has started
+            time.sleep(BUSY_INTERVAL_S)
         try:
             if data.migration.status not in _ENDED:
                 return self._carry(context, instance, data, carrier, finish, roll_back)
@@ -185,7 +190,10 @@ class FerryDriver(driver.LibvirtDriver):
                 raise exception.MigrationError(reason=f"Ferry has lost the VM: {carrier.reason}")
             if outcome == Outcome.STAYED:
                 status = "cancelled" if carrier.wants_abort else "failed"
-                roll_back(context, instance, dest, data, migration_status=status)
+                try:
+                    roll_back(context, instance, dest, data, migration_status=status)
+                except exception.UnexpectedDeletingTaskStateError:  # in its last step
+                    self._manager._set_migration_status(data.migration, status)
             else:
                 for address, port in ports:
                     driver.serial_console.release_port(host=address, port=port)
@@ -240,30 +248,53 @@ class FerryDriver(driver.LibvirtDriver):
         else:
             super().live_migration_abort(instance)
 
+    def get_info(self, instance: Any, use_cache: bool = True) -> Any:
+        """Ferry has libvirt show a VM as asleep while it holds it, and Nova would stop such a VM."""
+        info = super().get_info(instance, use_cache)
+        if info.state == power_state.SUSPENDED:
+            info.state = power_state.PAUSED
+        return info
+
     # Every stop, hard reboot, resize and deletion passes through the first of these, and every
     # start through the second.
 
     def _destroy(self, instance: Any) -> None:
-        if instance.host == self._name:  # otherwise Nova clears away a copy that is not the VM
-            self._check_that_it_is_here(instance)
+        # On any other host Nova clears away a copy that is not the VM.
+        if instance.host == self._name and (why := self._why_not_here(instance)):
+            # After any other error a deletion would go on to remove the VM's ports.
+            raise exception.InstancePowerOffFailure(reason=why)
         super()._destroy(instance)
 
     def _create_guest(self, context: Any, xml: str, instance: Any, *more: Any, **keys: Any) -> Any:
-        self._check_that_it_is_here(instance)
+        if why := self._why_not_here(instance):
+            raise exception.InstancePowerOnFailure(reason=why)
+        if not self._is_saved(instance):  # Nova ends a rescue with the XML that the VM had
+            xml = _FERRYS_EMULATOR.sub("", xml)
         self._busy_until = time.monotonic() + BUSY_AFTER_A_START_S
         return super()._create_guest(context, xml, instance, *more, **keys)
 
+    def _is_saved(self, instance: Any) -> bool:
+        try:
+            return bool(self._host.get_guest(instance)._domain.hasManagedSaveImage())
+        except exception.InstanceNotFound:
+            return False
+
     def resume(self, context: Any, instance: Any, *more: Any, **keys: Any) -> None:
         """Nova removes the saved memory after a restore that fails, so this asks first."""
-        if "/ferry-emulator<" in self._host.get_guest(instance).get_xml_desc():
-            try:
-                state = self._ferry.call("GET", f"hosts/{self._name}")["state"]
-            except (Unavailable, Refused) as error:
-                raise exception.InternalError(f"Ferry can't allow its restore: {error}")
-            if state not in ("in_service", "cordoned", "draining"):
-                raise exception.InternalError(f"Ferry allows no restore on a host that is {state}")
-        self._check_that_it_is_here(instance)
+        if why := self._why_no_restore(instance) or self._why_not_here(instance):
+            # This leaves it suspended, and not in ERROR.
+            raise exception.InstanceFaultRollback(exception.InstancePowerOnFailure(reason=why))
         super().resume(context, instance, *more, **keys)
+
+    def _why_no_restore(self, instance: Any) -> str:
+        if not _FERRYS_EMULATOR.search(self._host.get_guest(instance).get_xml_desc()):
+            return ""
+        try:
+            state = self._ferry.call("GET", f"hosts/{self._name}")["state"]
+        except (Unavailable, Refused) as error:
+            return f"Ferry can't allow its restore: {error}"
+        is_open = state in ("in_service", "cordoned", "draining")
+        return "" if is_open else f"Ferry allows no restore on a host that is {state}"
 
     def resume_state_on_host_boot(
         self, context: Any, instance: Any, *more: Any, **keys: Any
@@ -271,16 +302,18 @@ class FerryDriver(driver.LibvirtDriver):
         if instance.uuid not in self._carriers:
             super().resume_state_on_host_boot(context, instance, *more, **keys)
 
-    def _check_that_it_is_here(self, instance: Any) -> None:
-        """Or Nova would start a second copy, or erase the disks of a VM that runs."""
+    def _why_not_here(self, instance: Any) -> str:
+        """Without this, Nova would start a second copy, or erase the disks of a VM that runs."""
         if carrier := self._carriers.get(instance.uuid):
             carrier.wants_abort = True
-            if not _within(TIME_TO_ABORT_S, lambda: carrier.outcome is not None):
-                raise exception.InternalError("Ferry is moving this instance: try again later")
+            # Nova's part must end too, or it would give allocations to an instance that has gone.
+            if not _within(TIME_TO_ABORT_S, lambda: instance.uuid not in self._carriers):
+                return "Ferry is moving this instance: try again later"
             if carrier.outcome == Outcome.ARRIVED:
-                raise exception.InternalError("Ferry has just moved this instance: try again")
+                return "Ferry has just moved this instance: try again"
         if not _within(TIME_TO_HEAR_OF_AN_END_S, lambda: not self._runs_elsewhere(instance)):
-            raise exception.InternalError(f"Ferry has {instance.name} running on another host")
+            return f"Ferry has {instance.name} running on another host"
+        return ""
 
     def _runs_elsewhere(self, instance: Any) -> bool:
         """Only a VM that was moved without the label can, so Nova need not stop while Ferry is down."""

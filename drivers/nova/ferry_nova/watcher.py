@@ -30,8 +30,8 @@ class Cloud(Protocol):
     def ask_to_migrate(self, uuid: str, destination: str) -> str:
         """Gives Nova's reason if it refuses."""
 
-    def take_instances(self, takes: bool, reason: str) -> None:
-        ...
+    def set_closed(self, state: str | None) -> None:
+        """Keeps Nova's scheduler off the host while it has such a state in Ferry."""
 
 
 class Watcher:
@@ -43,7 +43,7 @@ class Watcher:
         owners_stay: bool,
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
-        self.is_closed = False  # Ferry gives the host no guests
+        self.is_closed = True  # Ferry gives the host no guests, or has yet to say
         self._api = api
         self._cloud = cloud
         self._host = host
@@ -92,13 +92,10 @@ class Watcher:
         """Keeps Nova's scheduler off a host that Ferry is emptying. Gives its unknown domains."""
         host = self._api.call("GET", f"hosts/{self._host}")
         self._cell = {"cell": host["cell"]}
-        was_closed, self.is_closed = self.is_closed, host["state"] not in (
-            "in_service",
-            "unreachable",
-        )
-        # Nova opens a host by itself whenever libvirt comes back, so a closing is repeated.
-        if self.is_closed or was_closed:
-            self._cloud.take_instances(not self.is_closed, f"Ferry has it as {host['state']}")
+        is_closed = host["state"] not in ("in_service", "unreachable")
+        if is_closed or self.is_closed:  # somebody may have opened it, so a closing is repeated
+            self._cloud.set_closed(host["state"] if is_closed else None)
+        self.is_closed = is_closed
         return [domain["name"] for domain in host.get("unknown_domains", [])]
 
     def tend_guests(self, unknown_domains: list[str]) -> None:
