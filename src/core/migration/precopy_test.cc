@@ -55,8 +55,7 @@ TEST_F(Passes, OneThatWasHinderedIsMadeAgainButNotForEver) {
     lose_the_channel();
     end_pass_with(200);
   }
-  EXPECT_GE(passes, 3);
-  EXPECT_LE((passes - 1) * 200, 8 * kPages);
+  EXPECT_EQ(passes, 5);
   EXPECT_THAT(rest(), HasSubstr("destination: completed"));
 }
 
@@ -114,7 +113,8 @@ TEST_F(Passes, GoOnThroughAPauseWhileTheHandoverIsHeld) {
 class LeadersTurns : public Transcript {
  protected:
   using Order = wire::Orders::Migrate;
-  static constexpr uint64_t kBusyPages = 8192;  // too many to be brief, at a packet in 5 ms
+  static constexpr uint64_t kBusyPages = 8192;  // too many to be brief
+  static constexpr Duration kPageTime = 200us;
 
   LeadersTurns() : Transcript(wire::HYBRID, kBusyPages) {}
   bool has_stopped() const { return !pair.runs_on_source; }
@@ -128,17 +128,30 @@ class LeadersTurns : public Transcript {
     };
     for (const Time end = pair.now + time; pair.now < end && !has_stopped();) {
       pair.source->set_precedence(precedence, pair.now);
-      for (uint64_t page = 0; page < kBusyPages; ++page) pair.touch(page, 205);
+      if (pair.now >= written_at_ + 50ms) write_all();
       pair.packets.empty() ? pair.wait(50ms) : deliver_slowly();
     }
     pair.loses = [](const Packet&) { return false; };
     return pages;
   }
+
+ private:
+  void write_all() {
+    for (uint64_t page = 0; page < kBusyPages; ++page) pair.touch(page, 205);
+    written_at_ = pair.now;
+  }
   void deliver_slowly() {
-    pair.now += 5ms;
+    pair.now += 10us + kPageTime * static_cast<int>(pair.packets.front().pages.size());
     pair.deliver();
   }
+
+  Time written_at_;
 };
+
+TEST_F(LeadersTurns, AGuestWhoseTurnItIsIsSplitWithinOnePass) {
+  EXPECT_LT(run_under(Order::GOES, 20s), kBusyPages);
+  EXPECT_TRUE(has_stopped());
+}
 
 TEST_F(LeadersTurns, AGuestIsNotSplitOutOfTurnButNeedsNoLeaderToGoOn) {
   EXPECT_GT(run_under(Order::AWAITS_SPLIT, 20s), 2 * kBusyPages);
