@@ -18,6 +18,16 @@ bool may_wait(const Layout& layout, const Flow& flow) {
          !layout.jobs[flow.job].urgent && !layout.hosts[flow.source].under_test;
 }
 
+// This goes by what the links claim. A move that awaits its split goes on copying, so behind a slow
+// host it would take half of the little that there is from the guest that is split.
+bool outruns_its_links(const Layout& layout, const Flow& flow) {
+  const double cap = flow.job == kNone ? 0 : layout.jobs[flow.job].bandwidth_mbit;
+  const double mbit = slower(slower(layout.mbit_of(layout.hosts[flow.source]),
+                                    layout.mbit_of(layout.hosts[flow.destination])),
+                             cap);
+  return flow.written_mbit >= kWritesThatSplit * mbit;
+}
+
 // Those that can't wait come first. One that has its turn keeps it, and then the oldest is next.
 std::vector<Index> queue_flows(const Layout& layout) {
   std::vector<Index> queue;
@@ -52,8 +62,7 @@ void stagger_splits(const Layout& layout, std::vector<Index> queue,
                     std::vector<Precedence>& precedence) {
   std::erase_if(queue, [&](Index index) {
     const Flow& flow = layout.flows[index];
-    const double mbit = pace_of(layout, flow.source, flow.destination, flow.job).mbit;
-    return precedence[index] == Precedence::kYields || flow.written_mbit < kWritesThatSplit * mbit;
+    return precedence[index] == Precedence::kYields || !outruns_its_links(layout, flow);
   });
   const auto count_in = [&](std::vector<uint32_t>& by_rack, const Flow& flow) {
     const Index from = layout.hosts[flow.source].rack;

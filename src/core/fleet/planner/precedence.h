@@ -2,8 +2,7 @@
 // an uplink may carry less than it claims, so not all of this can be settled as moves start.
 //
 // - A pre-copy *yields* if it would crowd a busy guest out on a link, or be crowded out itself.
-// Four
-//   guests that each write 45% of one uplink all go whole in turn, and are all split if they share.
+//   Four guests that each write 45% of an uplink all go whole in turn, and are split if they share.
 // - Of the guests behind one switch that will be split even so, at most half are at once. The
 //   others *await their split*, so that one reboot of that switch can't freeze them all.
 //
