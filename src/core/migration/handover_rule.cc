@@ -1,6 +1,7 @@
 #include "core/migration/handover_rule.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace ferry::migration {
 namespace {
@@ -16,6 +17,11 @@ constexpr int kRoundTripsBetweenPasses = 3;
 constexpr Duration kTimeToHandOver = 5s;
 
 double price(bool costs_faults) { return costs_faults ? kPriceWithFaults : kPrice; }
+
+// Writes come by chance, so two rests of 100 pages may well differ by 20 with no gain at all.
+bool gain_is_chance(const HandoverRule::Outcome& outcome) {
+  return outcome.share_left > 1 - 2 / std::sqrt(static_cast<double>(outcome.rest));
+}
 
 bool recopies_at_most(double times_data, const HandoverRule::Outcome& outcome) {
   return static_cast<double>(outcome.recopied + outcome.rest) <=
@@ -33,7 +39,12 @@ void HandoverRule::observe(const Link& link) {
     pass_.idle += link.now - link_.now;
     if (!link.is_idle) pass_.idle += kRoundTripsBetweenPasses * link.round_trip;
   }
+  if (link_.is_congested) pass_.congested += link.now - link_.now;
   link_ = link;
+}
+
+bool HandoverRule::pass_was_hindered() const {
+  return pass_.was_hindered || (pass_.congested > 0ns && 2 * pass_.congested >= pass_time());
 }
 
 void HandoverRule::on_sent(uint64_t pages, Time now) {
@@ -123,12 +134,14 @@ bool HandoverRule::awaits_path(const Outcome& outcome) const {
   if (is_unsettled || pass_was_slow()) return rest_s + risk_s >= least_saved * to_seconds(awaited);
   // A hindrance that slows no pass below the usual rate may be the path's usual state. So it is
   // awaited for no longer than the split would last.
-  return pass_.was_hindered && rest_s >= to_seconds(awaited);
+  return pass_was_hindered() && rest_s >= to_seconds(awaited);
 }
 
 HandoverRule::Verdict HandoverRule::judge(const Outcome& outcome) const {
   if (outcome.rest <= kFewDirtyPages || !is_within_bound(outcome)) return Verdict::kHandOver;
-  if (gains(outcome.share_left, outcome.costs_faults || is_brief(outcome.rest))) {
+  const bool is_brief = this->is_brief(outcome.rest);
+  if (gains(outcome.share_left, outcome.costs_faults || is_brief) &&
+      (is_brief || !gain_is_chance(outcome))) {
     return Verdict::kGains;
   }
   return awaits_path(outcome) ? Verdict::kAwaitsPath : Verdict::kHandOver;

@@ -42,6 +42,7 @@ class HandoverRule {
     Duration round_trip{};
     uint64_t pages_that_fit = 0;  // in the stop of a whole handover
     bool is_idle = false;         // the destination has all that it was told to fetch
+    bool is_congested = false;
   };
   // The end of a pass. Sizes are in pages.
   struct Outcome {
@@ -57,7 +58,7 @@ class HandoverRule {
 
   void observe(const Link& link);
   void on_sent(uint64_t pages, Time now);
-  // The move lacks a path that works well, or waits for its turn.
+  // The move has lost its path, or waits for its turn.
   void on_hindered() { pass_.was_hindered = true; }
   // The destination is back, after it was last heard at `since`.
   void on_outage(Time since, Time now);
@@ -76,7 +77,9 @@ class HandoverRule {
   bool is_brief(uint64_t rest) const;
   // What the link could have sent in this pass, while it waited for the source or for a round trip.
   uint64_t idle_pages() const;
-  bool pass_was_hindered() const { return pass_.was_hindered; }
+  // By on_hindered(), or by congestion for half of its time.
+  // A moment of that does not spoil a long pass.
+  bool pass_was_hindered() const;
   bool pass_awaits_path() const { return pass_.awaits_path; }
 
  private:
@@ -84,6 +87,7 @@ class HandoverRule {
     std::optional<Time> began_at;
     uint64_t pages = 0;
     Duration idle{};
+    Duration congested{};
     bool was_hindered = false;
     bool awaits_path = false;  // it is made for that reason
     bool may_be_cut = false;   // it is a later pass, and not a brief one

@@ -84,6 +84,23 @@ TEST_F(Rule, CongestionThatSlowsNothingIsAwaitedNoLongerThanTheSplitWouldLast) {
   EXPECT_EQ(pass(21'000, 20'500), Verdict::kHandOver);
 }
 
+TEST_F(Rule, OnlyCongestionForHalfOfAPassEarnsAnother) {
+  const auto pass_congested_for = [&](Duration time) {
+    rule.observe({.now = now, .is_congested = true});
+    rule.observe({.now = now + time});
+    return pass(20'000, 20'000);  // in 2 s
+  };
+  pass(kData, 20'000);
+  EXPECT_EQ(pass_congested_for(900ms), Verdict::kHandOver);
+  EXPECT_EQ(pass_congested_for(1100ms), Verdict::kAwaitsPath);
+}
+
+TEST_F(Rule, AGainThatChanceExplainsIsNone) {
+  EXPECT_EQ(pass(200, 170, /*pages_per_s=*/10), Verdict::kHandOver);
+  EXPECT_EQ(pass(200, 160, /*pages_per_s=*/10), Verdict::kGains);
+  EXPECT_EQ(pass(20'000, 17'000), Verdict::kGains);
+}
+
 TEST_F(Rule, TimeInWhichTheLinkHadNothingToSendDoesNotMakeItSlow) {
   pass(kData, 10'000);
   rule.observe({.now = now, .is_idle = true});

@@ -22,13 +22,14 @@ bool Source::precopy_is_over(Agreed& agreed, Time now) {
       agreed.proceeding && destination_has_room_ && !has_outgrown_its_room(agreed);
   Pass pass = has_room ? Pass::kMayEndEarly : Pass::kUnderWay;
   if (agreed.ready) pass = Pass::kDone;
-  if (agreed.waits_until || is_congested(now)) precopy_.on_hindered();
-  precopy_.rule().observe(
+  if (agreed.waits_until) precopy_.on_hindered();
+  precopy_.observe(
       {.now = now,
        .pages_per_s = bytes_per_s(now) / kPageBytes,
        .round_trip = patience().round_trip(),
        .pages_that_fit = may_send_residue(agreed) ? bytes_that_fit(now) / kPageBytes : 0,
-       .is_idle = agreed.ready});
+       .is_idle = agreed.ready,
+       .is_congested = is_congested(now)});
   const bool is_held = told_to_wait_ || (precedence(now) != wire::Orders::Migrate::GOES &&
                                          !precopy_.rule().is_brief(precopy_.pages_left()));
   if (is_held && (!agreed.ready || now < passed_at_ + kBetweenHeldPasses)) pass = Pass::kUnderWay;
