@@ -13,6 +13,7 @@ namespace ferry::migration {
 namespace {
 
 constexpr int kMostVainStops = 3;
+constexpr Duration kRestAfterAMiss = 3s;  // and twice that after the second
 // The passes have stopped gaining, so another is worth making only after a near miss.
 constexpr double kNearMiss = 2;
 
@@ -25,10 +26,13 @@ void Source::hand_over_by(Time deadline, bool is_urgent) {
   if (!has_limit()) precopy_.rule().hand_over_by(deadline, is_urgent);
 }
 
-// A stop that is given up counts against the limit too.
-void Source::time_stops(Time now) {
-  if (stop_timed_at_) stopped_for_ += now - *stop_timed_at_;
-  stop_timed_at_ = attempt_ == Attempt::kNone ? std::nullopt : std::optional(now);
+Duration Source::stopped_for(Time now) const {
+  return attempt_ == Attempt::kNone ? 0ns : now - stop_began_at_;
+}
+
+// Otherwise one hiccup would use up every try.
+bool Source::rests_after_a_miss(Time now) const {
+  return now < stop_began_at_ + vain_stops_ * kRestAfterAMiss;
 }
 
 // A split guest is taken to stand until its last page has come.
@@ -38,7 +42,7 @@ double Source::bytes_within_limit(const Agreed& agreed, Time now) {
     bytes = may_send_residue(agreed) ? static_cast<double>(bytes_that_fit(now)) : 0;
   }
   if (spec().max_lost_ms() > 0) {
-    const Duration left = spec().max_lost_ms() * 1ms - stopped_for_;
+    const Duration left = spec().max_lost_ms() * 1ms - stopped_for(now);
     bytes = std::min(bytes, static_cast<double>(bytes_sent_within(left, now)));
   }
   return bytes;
@@ -51,9 +55,12 @@ bool Source::keeps_limit(const Agreed& agreed, Time now) {
   const double most = bytes_within_limit(agreed, now);
   if (bytes <= most) return true;
   const double rate = std::max(bytes_per_s(now), 1.0);
-  miss_limit(fmt::format("its last {:.1f} MiB would take {:.2f} s at {:.0f} Mbit/s", bytes / kMiB,
-                         bytes / rate, rate * 8 / 1e6),
-             /*may_try_again=*/bytes <= kNearMiss * most);
+  const Duration round_trip = patience().round_trip();
+  const std::string why = fmt::format(
+      "its last {:.1f} MiB would take {:.2f} s, at {:.0f} Mbit/s and with a round trip of {} ms",
+      bytes / kMiB, bytes / rate + to_seconds(stopped_for(now) + 2 * round_trip), rate * 8 / 1e6,
+      round_trip / 1ms);
+  miss_limit(why, /*may_try_again=*/bytes <= kNearMiss * most);
   return false;
 }
 

@@ -29,9 +29,11 @@ bool Source::precopy_is_over(Agreed& agreed, Time now) {
        .round_trip = patience().round_trip(),
        .pages_that_fit = may_send_residue(agreed) ? bytes_that_fit(now) / kPageBytes : 0,
        .is_idle = agreed.ready,
-       .is_congested = is_congested(now)});
-  const bool is_held = told_to_wait_ || (precedence(now) != wire::Orders::Migrate::GOES &&
-                                         !precopy_.rule().is_brief(precopy_.pages_left()));
+       .is_congested = is_congested(now),
+       .pages_within_limit = saturated<uint64_t>(bytes_within_limit(agreed, now) / kPageBytes)});
+  const bool is_held = told_to_wait_ || rests_after_a_miss(now) ||
+                       (precedence(now) != wire::Orders::Migrate::GOES &&
+                        !precopy_.rule().is_brief(precopy_.pages_left()));
   if (is_held && (!agreed.ready || now < passed_at_ + kBetweenHeldPasses)) pass = Pass::kUnderWay;
   using Step = Precopy::Step;
   const Step step = precopy_.next(pass, is_held);

@@ -66,6 +66,7 @@ TEST(Limits, AndStaysIfItOutrunsItsLinkEvenInAnUrgentJob) {
 
 TEST(Limits, AndStaysIfItsLastPagesAreLateEachTime) {
   Pair pair(limited_order(true, 0));
+  const Time began = pair.now;
   int stops = 0;
   while (!pair.source_outcome && pair.run_until(is(Message::kReady))) {
     pair.touch(3, 201);
@@ -76,7 +77,48 @@ TEST(Limits, AndStaysIfItsLastPagesAreLateEachTime) {
     pair.deliver();
   }
   EXPECT_EQ(stops, 3);
+  EXPECT_GE(pair.now - began, 9s);
   expect_it_stayed(pair, "late");
+}
+
+TEST(Limits, StopsThatOutagesSpoilDoNotCountAgainstIt) {
+  Pair pair(limited_order(true, 100));
+  for (int outage = 0; outage < 5; ++outage) {
+    ASSERT_TRUE(pair.run_until(is(Message::kResidue)));
+    pair.loses = [](const Packet&) { return true; };
+    pair.packets.clear();
+    pair.wait(8s);
+    EXPECT_TRUE(pair.runs_on_source);
+    pair.touch(3, 201);
+    pair.loses = [](const Packet&) { return false; };
+  }
+  pair.run();
+  expect_it_moved(pair, /*whole=*/true);
+}
+
+// Each mishap comes once, before each packet in turn. The guest writes a page all the time.
+TEST(Limits, AGuestThatIsNeverSplitLacksNoPageWhateverFailsWhen) {
+  const std::function<void(Pair&)> mishaps[] = {
+      [](Pair& pair) { pair.restart(SOURCE); }, [](Pair& pair) { pair.restart(DESTINATION); },
+      [](Pair& pair) { pair.wait(150ms); }, [](Pair& pair) { pair.wait(3s); }};
+  wire::Orders::Migrate order = limited_order(true, 0);
+  order.mutable_spec()->mutable_vm()->set_pages(64);
+  for (const auto& mishap : mishaps) {
+    for (int step = 0, left = -1; left < 0; ++step) {
+      Pair pair(order);
+      for (left = step; pair.run_until([](const Packet&) { return true; }); pair.deliver()) {
+        if (pair.runs_on_destination) {
+          ASSERT_TRUE(pair.destination_has_it_all()) << step;
+        } else if (pair.runs_on_source) {
+          pair.touch(3, 201 + left % 2);
+        }
+        if (left-- == 0) mishap(pair);
+        if (!pair.run_until([](const Packet&) { return true; })) break;
+      }
+      SCOPED_TRACE(step);
+      expect_it_moved(pair, /*whole=*/true);
+    }
+  }
 }
 
 TEST(Limits, AGuestIsSplitOnlyIfItsRestTakesNoLongerThanItMayLose) {
