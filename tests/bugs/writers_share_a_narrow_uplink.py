@@ -16,7 +16,7 @@ def check() -> str | None:
     for number in range(3):
         fleet.boot(f"vm{number}", f"r0h{number}", 64, **load)
     fleet.fault("slow", "r0", mbit=LINK_MBIT)
-    job = fleet.post("jobs", kind="evacuate", hosts=["r0"], mode="hybrid")["id"]
+    job = fleet.post("jobs", kind="evacuate", hosts=["r0"], whole_handover_ms=1000)["id"]
     until(lambda: fleet.get(f"jobs/{job}")["state"] == "completed", "the job to end", 120)
     split = [move["vm"] for move in fleet.get("migrations")["items"] if not move.get("whole")]
     return f"{', '.join(split)} had to be split" if split else None

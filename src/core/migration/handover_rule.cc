@@ -14,6 +14,8 @@ constexpr Duration kWindow = 500ms;  // a shorter time shows a burst or a hiccup
 constexpr uint64_t kLeastWindowPages = 1024;  // and so do fewer pages
 constexpr double kLeastShareOfUsualRate = 0.6;
 constexpr int kRoundTripsBetweenPasses = 3;
+// One outage shows no habit. It may be the first of a flap, but a switch seldom reboots twice.
+constexpr Duration kLongestFirstOutage = 4s;
 constexpr Duration kTimeToHandOver = 5s;
 
 double price(bool costs_faults) { return costs_faults ? kPriceWithFaults : kPrice; }
@@ -62,7 +64,8 @@ void HandoverRule::on_sent(uint64_t pages, Time now) {
 // A short break does not make a long one forgotten, unless that is long ago.
 void HandoverRule::on_outage(Time since, Time now) {
   Duration length = now - since;
-  if (outage_) length = std::max(length, outage_->length - (since - outage_->ended_at));
+  length = outage_ ? std::max(length, outage_->length - (since - outage_->ended_at))
+                   : std::min(length, kLongestFirstOutage);
   outage_ = {length, now};
 }
 
@@ -102,6 +105,11 @@ bool HandoverRule::pass_was_slow() const {
                                 kLeastShareOfUsualRate * usual_pages_per_s_ * to_seconds(busy);
 }
 
+bool HandoverRule::path_is_poor() const {
+  return pass_was_hindered() || pass_was_slow() ||
+         link_.pages_per_s < kLeastShareOfUsualRate * usual_pages_per_s_;
+}
+
 // The next pass may take longer than the last.
 bool HandoverRule::is_in_a_hurry() const {
   return is_urgent_ || link_.now + 2 * pass_time() + kTimeToHandOver >= deadline_;
@@ -120,6 +128,8 @@ bool HandoverRule::is_brief(uint64_t rest) const {
 
 bool HandoverRule::awaits_path(const Outcome& outcome) const {
   if (is_in_a_hurry() || !is_within_bound(outcome)) return false;
+  // The whole move is at stake then, however little the guest would lose.
+  if (outcome.rest > link_.pages_within_limit && path_is_poor()) return true;
   const bool is_brief = this->is_brief(outcome.rest);
   const double least_saved = price(is_brief || outcome.costs_faults);
   const double rest_s = seconds_to_send(outcome.rest);

@@ -43,6 +43,7 @@ class HandoverRule {
     uint64_t pages_that_fit = 0;  // in the stop of a whole handover
     bool is_idle = false;         // the destination has all that it was told to fetch
     bool is_congested = false;
+    uint64_t pages_within_limit = UINT64_MAX;  // a guest whose rest is larger has to stay
   };
   // The end of a pass. Sizes are in pages.
   struct Outcome {
@@ -100,6 +101,7 @@ class HandoverRule {
 
   Duration pass_time() const { return link_.now - pass_.began_at.value_or(link_.now); }
   bool pass_was_slow() const;
+  bool path_is_poor() const;
   bool is_in_a_hurry() const;
   bool is_within_bound(const Outcome& outcome) const;
   double seconds_to_send(uint64_t pages) const;

@@ -18,7 +18,7 @@ class Rule : public ::testing::Test {
       rule.on_sent(100, now);
       now += from_seconds(100 / pages_per_s);
     }
-    rule.observe({.now = now, .pages_per_s = pages_per_s});
+    rule.observe({.now = now, .pages_per_s = pages_per_s, .pages_within_limit = within_limit});
     const double share_left = static_cast<double>(rest) / static_cast<double>(pages);
     const HandoverRule::Outcome outcome{rest, share_left, kData, recopied};
     const Verdict verdict = rule.judge(outcome);
@@ -46,6 +46,7 @@ class Rule : public ::testing::Test {
 
   Time now{1000s};
   uint64_t recopied = 0;
+  uint64_t within_limit = UINT64_MAX;
   HandoverRule rule;
 };
 
@@ -74,6 +75,14 @@ TEST_F(Rule, ALinkThatStaysSlowIsAwaitedForTwentyTimesWhatTheRestTakes) {
   const Duration waited = wait_with(5'000, kUsual / 4);
   EXPECT_GE(waited, 40s);
   EXPECT_LE(waited, 46s);
+}
+
+TEST_F(Rule, AGuestThatWouldHaveToStayAwaitsItsPathUpToTheBound) {
+  within_limit = 300;
+  pass(kData, 1'000);
+  EXPECT_EQ(pass(1'000, 1'000), Verdict::kHandOver);  // its path is as good as ever
+  wait_with(1'000, kUsual / 4);
+  EXPECT_EQ(recopied, 8 * kData + 1'000);
 }
 
 TEST_F(Rule, CongestionThatSlowsNothingIsAwaitedNoLongerThanTheSplitWouldLast) {
@@ -125,6 +134,12 @@ TEST_F(Rule, TheCalmThatASplitNeedsGrowsWithTheOutage) {
   const Duration waited = wait_with(5'000);
   EXPECT_GE(waited, 9s);
   EXPECT_LE(waited, 11s);
+}
+
+TEST_F(Rule, OneLongOutageIsNotExpectedAgain) {
+  pass(kData, 5'000);
+  outage(180s);
+  EXPECT_EQ(wait_with(5'000), 6500ms);  // as after 4 s
 }
 
 TEST_F(Rule, ABriefRestNeedsNoCalm) {

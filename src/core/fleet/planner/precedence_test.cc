@@ -102,6 +102,13 @@ TEST_F(Writers, HalfOfThoseThatMustBeSplitAwaitTheOthers) {
               ElementsAre(kGoes, kGoes, kGoes, kAwaitsSplit, kAwaitsSplit));
 }
 
+TEST_F(Writers, NoneAwaitsItsSplitBecauseItsSourceIsSlow) {
+  add_flows({100, 100});
+  layout.flows[1].source = layout.flows[0].source;
+  layout.hosts[layout.flows[0].source].sent_mbit = 50;
+  EXPECT_THAT(give_precedence(layout), Each(kGoes));
+}
+
 TEST_F(Writers, AMoveThatYieldsTakesNoTurnToSplit) {
   add_flows({2000, 2000});
   layout.racks[0].narrow_out_mbit = 1000;
