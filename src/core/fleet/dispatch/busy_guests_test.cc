@@ -21,8 +21,12 @@ class BusyGuests : public ::testing::Test {
     for (auto& [name, host] : rig.hosts.hosts) {
       host.self.set_link_mbit(1000);
       host.self.set_rack_uplink_mbit(4000);
+      wire::DiskPool& pool = *host.self.add_pools();
+      pool.set_name("local");
+      pool.set_free_mib(1000);
       if (host.self.rack() != "r0") continue;
-      rig.create(name, name, 512);
+      rig.run(1s);
+      rig.create(name, name, 512, name == host_with_disk ? "disk_mib: 100" : "");
       sources.push_back(&host.images.at(name));
       sources.back()->ignores_stop = true;
     }
@@ -36,6 +40,7 @@ class BusyGuests : public ::testing::Test {
     for (ModelHosts::Image* source : sources) {
       if (!source->outbound || !source->allowed) continue;
       wire::MigrationReport& report = *source->outbound;
+      if (report.spec().vm().has_disks()) continue;  // they are still being copied
       report.set_pages_sent(report.pages_sent() +
                             (source->precedence == Order::YIELDS ? 1 : pages));
       report.set_written_pages_per_s(
@@ -43,7 +48,11 @@ class BusyGuests : public ::testing::Test {
     }
     for (auto& [name, host] : rig.hosts.hosts) {
       for (auto& [vm, image] : host.images) {
-        if (image.inbound) image.inbound->set_data_pages_arrived(image.inbound->data_pages());
+        if (!image.inbound) continue;
+        image.inbound->set_data_pages_arrived(image.inbound->data_pages());
+        if (image.inbound->spec().vm().has_disks()) {
+          image.inbound->mutable_disks()->set_data_blocks(++disk_blocks);
+        }
       }
     }
   }
@@ -56,6 +65,8 @@ class BusyGuests : public ::testing::Test {
   std::vector<ModelHosts::Image*> sources;
   uint64_t uplink_pages = 4 * kLinkPages;
   uint64_t host_pages = kLinkPages;
+  std::string host_with_disk;
+  uint64_t disk_blocks = 0;
 };
 
 TEST_F(BusyGuests, TakeTurnsOnceTheirUplinkCarriesLessThanItClaims) {
@@ -82,6 +93,15 @@ TEST_F(BusyGuests, StopTakingTurnsIfTheirHostsAreWhatIsSlow) {
   ASSERT_TRUE(rig.run_until([&] { return count_told(Order::YIELDS) > 0; }, 15s));
   rig.run(30s);  // for two trials
   EXPECT_FALSE(rig.run_until([&] { return count_told(Order::YIELDS) > 0; }, 60s));
+}
+
+TEST_F(BusyGuests, NoneWaitsForACopyOfLocalDisks) {
+  host_with_disk = "r0h0";
+  uplink_pages = 2 * kLinkPages;
+  start(0.45);
+  rig.run(20s);
+  EXPECT_EQ(sources[0]->precedence, Order::GOES);
+  EXPECT_EQ(count_told(Order::YIELDS), 1U);
 }
 
 TEST_F(BusyGuests, CalmOnesNeverTakeTurns) {

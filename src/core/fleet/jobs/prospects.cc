@@ -247,7 +247,10 @@ void add_experience(const Model& model, const Migration& migration, Layout::Flow
   }
   flow.used_share = used_share(migration);
   const Job* job = model.job_of(migration);
-  flow.takes_turns = progress.figures.bytes_done() > 0 && !is_handover_held(model, migration) &&
+  // Local disks come first, and may take hours. Their copy heeds no turns, and nobody waits for it.
+  const bool copies_memory =
+      migration.spec.vm().has_disks() ? progress.pages_sent > 0 : progress.figures.bytes_done() > 0;
+  flow.takes_turns = copies_memory && !is_handover_held(model, migration) &&
                      model.now() - progress.progressed_at() < kLongestStand &&
                      (!job || window_left_s(model, *job) > kLastSecondsOfWindow);
   flow.is_committed = migration.status->committed;

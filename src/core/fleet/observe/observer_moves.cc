@@ -71,10 +71,11 @@ void note_pages_sent(Progress& progress, const wire::MigrationReport& report, Ti
 void note_writes(Progress& progress, const wire::MigrationReport& report) {
   constexpr double kShareToTell = 0.25;  // of the first pass
   const api::Migration& figures = progress.figures;
-  if (!report.has_written_pages_per_s() ||
-      figures.bytes_done() <= kShareToTell * figures.bytes_total()) {
-    return;
-  }
+  const bool is_early =
+      report.spec().vm().has_disks()  // which the figures count too
+          ? to_bytes(report.pages_sent()) <= kShareToTell * to_bytes(report.data_pages())
+          : figures.bytes_done() <= kShareToTell * figures.bytes_total();
+  if (!report.has_written_pages_per_s() || is_early) return;
   progress.written_bytes_per_s =
       std::max({progress.written_bytes_per_s, to_bytes(report.written_pages_per_s()), 1.0});
 }
