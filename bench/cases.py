@@ -244,7 +244,7 @@ CASES = {
         Case("one-guest-500m", "0.3 ferry", _ONE_GUEST),
         Case("one-writer", "0.3-hybrid ferry hybrid qemu-hybrid", _HYBRID),
         *(
-            Case(f"writer-{name}", "hybrid", _HYBRID, scenario=f"writers/{name}")
+            Case(f"writer-{name}", "0.4-hybrid hybrid", _HYBRID, scenario=f"writers/{name}")
             for name in WRITERS
         ),
         *(

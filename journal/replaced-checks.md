@@ -641,7 +641,9 @@ For the others, `prepared_moves_test.cc` gives the move up, loses that write, an
 
 **What followed,** which has had no independent check yet. Two new tests hold the real `Precopy` to an exact number of passes, and the old code gives three in both:
 `Precopy.MakesAsManyHinderedPassesAsFitInEightTimesTheData` without digests, and `ExcusedPass.IsMadeAgainUntilTheSweepsHaveSentEightTimesTheData` with them.
-`Passes.OneThatWasHinderedIsMadeAgainButNotForEver` stays beside them, to show that a `Source` tells the rule of an outage. Its own number depends on the rates after each resume, and is not yet pinned.
+`Passes.OneThatWasHinderedIsMadeAgainButNotForEver` stays beside them, to show that a `Source` tells the rule of an outage. It now demands exactly five passes, where the old code makes three.
+Two new tests of the leader's turns failed at their first run, since they charged 5 ms for each packet of a few pages. They now charge 0.2 ms for each page, and demand the same counts.
+`writers_share_a_narrow_uplink` demanded whole handovers of a fleet that had them turned off, and now asks for them. None of these three had ever passed.
 ## A restore that the leader allows
 `saved_vm_cannot_be_restored deleted` needs a refused restore, which a restore with no enrolment no longer is. It now evacuates the host first, and demands all that it did.
 The case with no argument, and `twin enrolled`, are no longer expected to fail. `enrolled plugged` and `file damaged` are new. Each case now waits, before its save, until the definition names `ferry-emulator`.
