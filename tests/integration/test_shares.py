@@ -80,6 +80,22 @@ def test_shares_hand_guests_over_whole_if_the_job_says_so_and_tell_where_the_tim
     assert "never" not in printed and "not measured" not in printed
 
 
+def test_a_job_that_overruns_is_cancelled_and_no_share_takes_stock_while_guests_move(tmp_path):
+    job = {"kind": "evacuate", "hosts": ["r0"], "bandwidth_mbit": 8, "max_in_flight": 1}
+    overlong = {  # each move takes 8 s
+        "fleet": {"racks": 3, "hosts_per_rack": 1, "host_memory_mib": 64, "controllers": 1},
+        "guests": [{"count": 6, "memory_mib": 8, "workload": {"pattern": "idle"}, "on": ["r0"]}],
+        "job": job | {"warmup_s": 0},
+        "timeout_s": 4,
+    }
+    report, _ = run_shares(tmp_path, overlong)
+    assert not report["ok"]
+    assert (report["guests"]["verified"], report["guests"]["stranded"]) == (6, 0)
+    cancels = [c for c in Records(tmp_path / "merged").read("calls") if "cancel" in c["path"]]
+    assert cancels[-1]["status"] == 200
+    assert sum(pair["moves"] for pair in report["pairs"]) < 6
+
+
 def test_shares_that_are_asked_to_take_stock_in_mid_job_leave_whole_records(tmp_path):
     endless = {  # the move would take nine minutes
         "fleet": {"racks": 2, "hosts_per_rack": 1, "host_memory_mib": 128, "controllers": 1},
