@@ -122,7 +122,7 @@ export function Overview({
           <Lately lines={job && waiting.length === 0 ? MOST_EVENTS : MOST_EVENTS / 2} job={jobId} />
         </div>
       </div>
-      {job && <JobTimePanel job={job} inFull={!!jobId} />}
+      {job && !jobId && <JobTimePanel job={job} inFull={false} />}
       <Panel title="Fleet" aside={<HostLegend hosts={hosts.value ?? []} />}>
         <Loaded from={hosts}>{(hosts) => <FleetMap hosts={hosts} paused={paused} />}</Loaded>
       </Panel>
@@ -138,6 +138,7 @@ export function Overview({
           {(migrations) => <MigrationTable migrations={migrations} first={10} />}
         </Loaded>
       </Panel>
+      {job && jobId && <JobTimePanel job={job} inFull />}
     </>
   );
 }
