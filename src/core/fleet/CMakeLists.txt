@@ -24,6 +24,7 @@ ferry_library(ferry_fleet
   jobs/older_leaders.cc jobs/objection.cc jobs/rejected.cc model/unknown_domains.cc
   jobs/domains.cc
   jobs/approvals.cc jobs/host_tokens.cc
+  model/link_widths.cc status/learner_links.cc
   model/gatherings.cc status/learner.cc status/stall.cc jobs/prospects.cc
   jobs/doubts.cc jobs/canaries.cc
   jobs/transitions.cc jobs/patching.cc jobs/symptoms.cc jobs/speed.cc jobs/put_off.cc jobs/steps_aside.cc
@@ -36,7 +37,8 @@ ferry_library(ferry_fleet
   LINKS ferry_concerns ferry_domain_change ferry_fleet_messages ferry_planner ferry_transport ferry_wire)
 
 ferry_library(ferry_fleet_testing
-  testing/invariants.cc testing/model_hosts.cc testing/rig.cc LINKS ferry_fleet)
+  testing/invariants.cc testing/model_hosts.cc testing/rig.cc testing/shared_links.cc
+  LINKS ferry_fleet)
 
 ferry_test(fleet_test
   model/rules_test.cc

@@ -96,16 +96,16 @@ FlowStage stage_of(const Model& model, const Migration& migration) {
 // full speed. That one either raises the peak, or shows that the uplink is full. Full speed is
 // that of the rack's own best move, or a rack of slow hosts would never get past two.
 //
-// Until it has first been full, pre-copies double their number instead. Too many of those stall no
-// guest, since the busy ones then take turns.
-uint32_t uplink_flows(const Peaks& peaks, const std::string& rack, bool only_precopies) {
-  const double* peak = find(peaks.uplinks, rack);
-  const double* flow = find(peaks.flows, rack);
-  if (peak == nullptr || flow == nullptr || *flow == 0) return 2;
-  const uint32_t one_more = std::max<uint32_t>(std::lround(*peak / *flow), 1) + 1;
-  const Peaks::Crowd* crowd = find(peaks.crowds, rack);
-  return only_precopies && crowd && !crowd->was_full ? std::max(one_more, 2 * crowd->served)
-                                                     : one_more;
+// Pre-copies may also have as many places as trials have found. Too many of those stall no guest,
+// since the busy ones then take turns.
+uint32_t uplink_flows(const Model& model, const std::string& rack, bool only_precopies) {
+  const double* peak = find(model.peaks->uplinks, rack);
+  const double* flow = find(model.peaks->flows, rack);
+  const bool has_peaks = peak != nullptr && flow != nullptr && *flow > 0;
+  const uint32_t one_more = has_peaks ? std::max<uint32_t>(std::lround(*peak / *flow), 1) + 1 : 2;
+  if (!only_precopies) return one_more;
+  const CellWidths& widths = model.experience->widths;
+  return std::max({one_more, widths.from_racks.moves(rack), widths.into_racks.moves(rack)});
 }
 
 // A host proves a patch only for its own kind of hardware, even in a roll that has no canaries.
@@ -211,8 +211,7 @@ void Survey::add_host(const Host& host, const Job* proposed) {
   const auto [rack, added] = rack_index_.try_emplace(record.rack, layout.racks.size());
   if (added) {
     const bool only_precopies = std::ranges::all_of(layout.jobs, &Layout::Job::precopies);
-    layout.racks.push_back(
-        {.uplink_flows = uplink_flows(*model_.peaks, record.rack, only_precopies)});
+    layout.racks.push_back({.uplink_flows = uplink_flows(model_, record.rack, only_precopies)});
   }
   uint32_t& uplink_mbit = layout.racks[rack->second].uplink_mbit;
   uplink_mbit = std::max(uplink_mbit, host.report->rack_uplink_mbit());

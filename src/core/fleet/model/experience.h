@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "core/fleet/model/link_widths.h"
 #include "core/fleet/planner/layout.h"
 
 namespace ferry::fleet {
@@ -190,7 +191,14 @@ struct NarrowUplinks {
   NarrowUplink in;
 };
 
+struct CellWidths {
+  LinkWidths from_racks{{.least = 2, .most = 256}};
+  LinkWidths into_racks{{.least = 2, .most = 256}};
+  std::optional<Time> sampled_at;
+};
+
 struct CellExperience {
+  CellWidths widths;
   std::map<std::string, NarrowUplinks> narrow_uplinks;  // by rack
   std::optional<Time> sampled_at;                       // for those
   Time window_began_at;
@@ -219,6 +227,7 @@ struct Speedometer {
     double bytes_sent = 0;
     double bytes_received = 0;
   } slow;
+  double carried = 0;  // the bytes that its links' widths include, with its later passes
 };
 
 }  // namespace ferry::fleet

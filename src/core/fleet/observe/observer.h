@@ -74,7 +74,6 @@ class Observer {
   void touch_guests_in_doubt();
   void touch_with_guests(const Host& host);
   void note_resync();
-  void count_crowds();
   void measure_links();
 
   // observer_claims.cc

@@ -102,6 +102,7 @@ void Learner::tick() {
   }
   for (const Migration* move : read) weigh_speed(*move, traffic);
   sample_uplinks();
+  measure_widths();
   note_contrasts(read);
   forget_old_paths();
   blame_hosts();
@@ -121,7 +122,10 @@ bool Learner::read_speed(const Migration& move) {
   const Progress& progress = *move.progress;
   if (!runs_freely(move) || move.yields() || meter.bytes == 0 ||
       progress.sampled_bytes < meter.bytes) {
-    meter = {meter.counted, 0, progress.sampled_at, progress.sampled_bytes};
+    meter = {.counted = meter.counted,
+             .read_at = progress.sampled_at,
+             .bytes = progress.sampled_bytes,
+             .carried = meter.carried};
     begin_streak(move);
     return false;
   }
@@ -390,6 +394,7 @@ void Learner::clear_mended_hosts(const Migration& arrived) {
 
 void Learner::note_arrival(const Migration& migration) {
   count_bytes(migration);
+  note_use(migration, /*has_arrived=*/true);
   clear_mended_hosts(migration);
   const api::Migration& figures = migration.progress->figures;
   if (migration.released_at && !migration.was_held_back && figures.pauses() == 0 &&

@@ -33,6 +33,10 @@ class Learner {
   void blame_uplinks();
   PathExperience& path_of(const Migration& move);
 
+  // learner_links.cc
+  void note_use(const Migration& move, bool has_arrived);
+  void measure_widths();
+
   Model& model_;
   CellExperience& cell_;
 };
