@@ -29,7 +29,8 @@ constexpr int kHalfLivesRemembered = 15;
 
 constexpr uint32_t kRejectionsThatLast = 3;
 constexpr Duration kTimeThatRejectionsLast = 30s;  // longer than a restart of libvirtd
-constexpr Duration kTryRejecterAgainAfter = 10min;
+constexpr Duration kRejectionsAreForgottenAfter = 20min;
+
 // Of what a narrow uplink carried, while some of its moves yield. Under this they yield in vain.
 constexpr double kLeastShareKept = 0.75;
 constexpr Duration kShortestWindow = 1s;
@@ -153,7 +154,7 @@ bool Setbacks::is_forgotten(Time now) const {
 }
 
 void Rejections::add(std::string_view job, const Host& destination, std::string reason, Time now) {
-  if (job != job_ || now - last_at_ > 2 * kTryRejecterAgainAfter) {
+  if (job != job_ || now - last_at_ > kRejectionsAreForgottenAfter) {
     *this = Rejections();
     job_ = job;
     first_at_ = now;
@@ -161,17 +162,13 @@ void Rejections::add(std::string_view job, const Host& destination, std::string 
   ++count_;
   last_at_ = now;
   last_reason_ = std::move(reason);
-  std::erase_if(by_, [&](const auto& entry) { return entry.first == &destination; });
-  by_.emplace_back(&destination, now);
+  if (std::ranges::count(by_, &destination) == 0) by_.push_back(&destination);
 }
 
 std::vector<const Host*> Rejections::lasting(Time now) const {
-  std::vector<const Host*> hosts;
-  if (count_ < kRejectionsThatLast || last_at_ - first_at_ < kTimeThatRejectionsLast) return hosts;
-  for (const auto& [host, at] : by_) {
-    if (now - at < kTryRejecterAgainAfter) hosts.push_back(host);
-  }
-  return hosts;
+  const bool have_lasted = count_ >= kRejectionsThatLast && span() >= kTimeThatRejectionsLast;
+  if (!have_lasted || now - last_at_ > kRejectionsAreForgottenAfter) return {};
+  return by_;
 }
 
 }  // namespace ferry::fleet

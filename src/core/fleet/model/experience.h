@@ -62,8 +62,10 @@ class Setbacks {
 class Rejections {
  public:
   void add(std::string_view job, const Host& destination, std::string reason, Time now);
-  // Those that are not worth another try for now. None until the failures have lasted.
+  // None until the failures have lasted, nor long after the last.
   std::vector<const Host*> lasting(Time now) const;
+  Duration span() const { return last_at_ - first_at_; }
+  Time last_at() const { return last_at_; }
   const std::string& job() const { return job_; }
   const std::string& last_reason() const { return last_reason_; }
 
@@ -73,7 +75,7 @@ class Rejections {
   uint32_t count_ = 0;
   Time first_at_;
   Time last_at_;
-  std::vector<std::pair<const Host*, Time>> by_;  // each with its latest
+  std::vector<const Host*> by_;
 };
 
 // One direction of a host's link, if slow moves have been pinned on it.
