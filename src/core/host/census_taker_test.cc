@@ -53,6 +53,13 @@ TEST_F(HostCensus, ADomainThatStartedSinceTheLastLookKeepsTheHostFromSayingSafe)
   EXPECT_TRUE(host->report().safe_to_reboot());
 }
 
+TEST_F(HostCensus, AReportTellsWhichStorageTheHostHas) {
+  libvirt.add_storage()->set_folder("/nfs/");
+  ticks(40);
+  ASSERT_EQ(host->report().census().storage_size(), 1);
+  EXPECT_EQ(host->report().census().storage(0).folder(), "/nfs/");
+}
+
 TEST_F(HostCensus, AnOvercommittedHostLaunchesTheGuestOfADomainThatItRuns) {
   wire::Hypervisor hypervisor;
   hypervisor.set_qemu_version("7.2.19");
