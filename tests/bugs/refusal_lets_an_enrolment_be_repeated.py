@@ -25,7 +25,7 @@ def check():
         rows = until(lambda: (got := send())[0] and got, "an answer", 60)[1]["items"]
         return {row["domain"]: "vm" in row for row in rows if "domain" in row}
 
-    wanted = {"web": True} | ({} if CONTROL else {"no+name": False})
+    wanted = {"web": True} | ({} if CONTROL else {".no-name": False})
     for name in wanted:
         start(name)
     until(lambda: enrol() == wanted, "the enrolment", 60)
