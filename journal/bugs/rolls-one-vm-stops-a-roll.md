@@ -8,6 +8,6 @@
 
 **Fix.** Lasting failures to start a guest narrow its destinations, and unknown domains follow `if_unmovable`. See [the design](../readiness.md).
 
-**Cost.** Such a guest holds its host's place for about 30 s. A job now gives up on a guest whose only destination fails to start it for that long, where it used to try for ever.
+**Cost.** Such a guest holds its host's place for about 30 s. A job now gives up on a guest that its destinations fail to start for four minutes, or for 30 s if its disk is local, where it used to try for ever.
 
 **Test.** `local_disk_stops_a_roll`, and src/core/fleet/jobs/unmovable_test.cc.

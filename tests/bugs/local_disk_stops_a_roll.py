@@ -1,5 +1,5 @@
 """A VM with a local disk is enrolled, and every destination refuses it. Its moves are tried without end, although its policy
-says `skip_host`. Its host keeps the roll's only place, so no other is patched.
+says `skip_host`. Its host keeps the roll's only place, so no other is patched. Three such VMs must not fail a sound canary either.
 
 With `unknown` the VM is never enrolled, and the roll refuses to start. With `libvirt` its disk is shared but cached, so its
 enrolment is refused, and its policy asks for the command that has libvirt migrate it. With `shutdown` the policy asks for the
@@ -50,10 +50,11 @@ def check() -> Optional[str]:
         f"HOSTS_LIBVIRT='{uri}' exec {COMMANDS}/{ways.get(SCENE)} \"$1\"\n"
     )
 
-    for number in range(2):  # the emptiest hosts go first
+    for number in range(4 if SCENE == "refused" else 2):  # the emptiest hosts go first
         rack.run_domain(last, f"other-{number}")
     if SCENE == "refused":
-        rack.run_domain(stuck, "odd", local=True)
+        for name in "odd", "second", "third":
+            rack.run_domain(stuck, name, local=True)
     rack.enrol_all()
     roll = "roll all --patch-level v2 --soak-s 2"
     rack.await_fit(roll)

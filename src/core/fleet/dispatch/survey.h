@@ -5,6 +5,7 @@
 
 #include "core/fleet/dispatch/dispatch.h"
 #include "core/fleet/dispatch/look_ahead.h"
+#include "core/fleet/jobs/rejected.h"
 #include "core/fleet/model/namesakes.h"
 
 namespace ferry::fleet {
@@ -70,6 +71,7 @@ class Survey {
   HostKinds kinds_;
   const Refusals refusals_ = find_refusals(model_);
   std::map<const Vm*, std::vector<Index>> namesakes_;  // the hosts that keep one
+  Rejecters rejecters_{model_};
   bool has_pools_ = false;
   bool limits_vcpus_ = false;  // some host does
   RuleLayout rules_{layout};

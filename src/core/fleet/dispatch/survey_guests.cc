@@ -11,7 +11,6 @@
 #include "core/fleet/jobs/loss_limits.h"
 #include "core/fleet/jobs/notices.h"
 #include "core/fleet/jobs/prospects.h"
-#include "core/fleet/jobs/rejected.h"
 #include "core/fleet/jobs/soak.h"
 #include "core/fleet/jobs/speed.h"
 #include "core/fleet/jobs/steps_aside.h"
@@ -74,8 +73,8 @@ std::string Survey::misfit(Index guest, Wait wait) const {
     why += fmt::format("{}{} {}", why.empty() ? "" : "; ", hosts[kept->second.front()]->name(),
                        wire::keeps_a_namesake(vm.name()));
   }
-  if (const std::string rejections = describe_rejections(model_, vm);
-      !rejections.empty() && vm.attempts->rejections.job() == jobs[entry.job]->id) {
+  if (const std::string rejections = rejecters_.explain(*jobs[entry.job], vm);
+      !rejections.empty()) {
     why += (why.empty() ? "" : "; ") + rejections;
   }
   if (why.empty() && !selector.empty()) why = "it may go only to hosts that match " + selector;
@@ -129,7 +128,7 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
   const api::JobRequest& request = jobs[job]->request();
   const Treatment& treatment = *vm.treatment;
   rules_.restrict(guest, spec, treatment, request);
-  avoid_rejecters(model_, *jobs[job], vm, layout, guest);
+  rejecters_.avoid(*jobs[job], vm, layout, guest);
   if (treatment.mode(request).value_or(model_.settings.default_mode) == wire::HYBRID) {
     guest.written_mbit = to_mbit(*vm.written_bytes_per_s);
   }

@@ -3,6 +3,7 @@
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/loss_limits.h"
 #include "core/fleet/jobs/prospects.h"
+#include "core/fleet/jobs/rejected.h"
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/views.h"
 
@@ -151,7 +152,7 @@ bool has_waited_for_room(const Model& model, const Job& job, bool is_stuck) {
   }
   if (has_only_fixed_guests(model, job)) return model.now() - job.stuck->since >= kPatienceForRoom;
   if (awaits_a_host(model, model.now() - job.stuck->since) || awaits_a_move(model, *job.stuck) ||
-      awaits_another_roll(model, job)) {
+      awaits_another_roll(model, job) || awaits_another_try(model, job)) {
     job.stuck->steady_since = model.now();
   }
   const bool hears_all = std::ranges::all_of(

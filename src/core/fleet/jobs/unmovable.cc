@@ -85,7 +85,10 @@ std::vector<Holdout> find_domains(const Model& model, const api::JobRequest& req
                         : "it is not enrolled";
     // A command may shut it down, so it must not get that policy only for want of a label.
     const bool is_a_guess = !failed && !is_decided_by_name(model.rules(), one.spec);
-    if (one.action == Policy::fail || (one.action == Policy::command && is_a_guess)) return {};
+    // The census may have cut such a name short, and a command may take it for an option.
+    const bool is_misnamed = !is_valid_name(one.spec.name());
+    if (one.action == Policy::command && (is_a_guess || is_misnamed)) return {};
+    if (one.action == Policy::fail) return {};
   }
   return found;
 }

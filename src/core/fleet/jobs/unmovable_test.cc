@@ -25,14 +25,51 @@ void reject_guest(Rig& rig, wire::Cause cause = wire::START_FAILED) {
   rig.hosts.refusal = {cause, "its disk is not shared"};
 }
 
-void start_domain(Rig& rig) {
+void start_domain(Rig& rig, const std::string& name = "legacy") {
   wire::Census& census = *rig.hosts["r0h0"].self.mutable_census();
   wire::Census::Domain& domain = *census.add_domains();
-  domain.set_name("legacy");
+  domain.set_name(name);
   domain.set_pages(512 * kMiB / kPageBytes);
   wire::Census::Identity& identity = *census.add_identities();
-  identity.set_name("legacy");
+  identity.set_name(name);
   identity.set_uuid("its-uuid");
+  rig.run(1s);
+}
+
+api::Job::State end_of_job(Rig& rig) {
+  rig.run_until([&] { return rig.job().ended_at() > 0; }, 900s);
+  return rig.job().state();
+}
+
+int count_patched(const Rig& rig) {
+  return static_cast<int>(std::ranges::count(rig.cell->hosts(), "new", &api::Host::patch_level));
+}
+
+void let_the_patch_break_starts(Rig& rig) {
+  rig.hosts.refusal = {wire::START_FAILED, "QEMU has crashed"};
+  rig.after_step = [&rig] {
+    for (auto& [name, host] : rig.hosts.hosts) host.refuses = host.self.patch_level() == "new";
+  };
+}
+
+// Each host has a folder of its own, and r0h0 has that many real VMs with their disks in it.
+void keep_disks_local(Rig& rig, int vms) {
+  uint64_t id = 0;
+  for (auto& [name, host] : rig.hosts.hosts) {
+    host.self.mutable_hypervisor()->set_qemu_version("7.2.19");
+    wire::Census::Storage& folder = *host.self.mutable_census()->add_storage();
+    folder.set_folder("/local/");
+    folder.set_id(++id);
+    folder.set_is_local(true);
+  }
+  rig.run(1s);
+  for (int number = 0; number < vms; ++number) {
+    const std::string name = "local" + std::to_string(number);
+    rig.create(name, "r0h0", 256, "machine {}");
+    wire::Census::Identity& domain = *rig.hosts["r0h0"].self.mutable_census()->add_identities();
+    domain.set_name(name);
+    domain.add_storage(1);
+  }
   rig.run(1s);
 }
 
@@ -50,7 +87,7 @@ TEST(RejectedGuests, ARollPatchesEveryOtherHostAndFollowsThePolicy) {
     }
     set_policies(rig, "policies { name: 'all' if_unmovable: skip_host }");
     rig.submit(kRollAll);
-    EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+    EXPECT_EQ(end_of_job(rig), api::Job::completed) << rig.job().reason();
     EXPECT_THAT(rig.job().reason(), HasSubstr("such as r0h0 for local"));
     for (const api::Host& host : rig.cell->hosts()) {
       EXPECT_EQ(host.patch_level() == "new", host.id() != "r0h0") << host.id();
@@ -63,16 +100,17 @@ TEST(RejectedGuests, AnEvacuationFailsWithTheReasonAndTheNextJobTriesAtOnce) {
   Rig rig(1, 3, 4096);
   reject_guest(rig);
   rig.submit(kEvacuate);
-  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  EXPECT_EQ(end_of_job(rig), api::Job::failed);
   EXPECT_THAT(rig.job().reason(), HasSubstr("its disk is not shared"));
   rig.hosts.rejected.clear();
   rig.submit(kEvacuate, "again");
   EXPECT_EQ(rig.finish("again").state(), api::Job::completed);
 }
 
-TEST(RejectedGuests, NeitherABriefSpellNorAFullHostCounts) {
+TEST(RejectedGuests, NeitherAnOutageNorAFullHostCounts) {
   for (const auto& [cause, spell] :
-       {std::pair(wire::START_FAILED, 20s), std::pair(wire::NO_MEMORY, 200s)}) {
+       {std::pair(wire::START_FAILED, 20s), std::pair(wire::START_FAILED, 180s),
+        std::pair(wire::NO_MEMORY, 600s)}) {
     Rig rig(1, 2, 4096);
     reject_guest(rig, cause);
     rig.submit(kEvacuate);
@@ -87,12 +125,57 @@ TEST(RejectedGuests, AJobThatWaitsTriesAgainSeldom) {
   reject_guest(rig);
   set_policies(rig, "policies { name: 'all' if_unmovable: wait }");
   rig.submit(kEvacuate);
-  rig.run(60s);
+  rig.run(330s);
   const size_t tried = rig.cell->migrations().size();
   rig.hosts.rejected.clear();
   rig.run(300s);
   EXPECT_EQ(rig.cell->migrations().size(), tried);
   EXPECT_TRUE(rig.run_until([&] { return rig.job().state() == api::Job::completed; }, 400s));
+}
+
+// Too few guests to fail the canary. It must not pass empty, nor may they be shut down for it.
+TEST(RejectedGuests, APatchThatStartsNoGuestSpreadsNoFurtherThanItsCanary) {
+  for (const auto& [hosts, guests] : {std::pair(2, 1), {2, 2}, {4, 1}, {4, 2}, {8, 2}}) {
+    Rig rig(1, hosts, 4096, {.unmovable_command = true});
+    for (int number = 0; number < guests; ++number) {
+      rig.create("guest" + std::to_string(number), "r0h0", 512);
+    }
+    let_the_patch_break_starts(rig);
+    set_policies(rig, "policies { name: 'all' if_unmovable: command }");
+    rig.submit(kRollAll);
+    rig.run(900s);
+    EXPECT_EQ(count_patched(rig), 1) << hosts << " hosts, " << guests << " guests";
+    EXPECT_TRUE(rig.unmovable_guests.empty()) << hosts << " hosts, " << guests << " guests";
+  }
+}
+
+TEST(LocalVms, ManyOfThemFailNoSoundHostAndHoldUpOnlyTheirOwn) {
+  for (const int hosts : {3, 8}) {
+    Rig rig(1, hosts, 4096);
+    keep_disks_local(rig, 4);
+    rig.create("guest", "r0h1", 512);
+    rig.hosts.rejected = "local";
+    rig.hosts.refusal = {wire::START_FAILED, "its disk is not shared"};
+    set_policies(rig, "policies { name: 'all' if_unmovable: skip_host }");
+    rig.submit(kRollAll);
+    EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
+    EXPECT_EQ(count_patched(rig), hosts - 1);
+    EXPECT_LT(rig.job().ended_at() - rig.job().created_at(), 120);
+  }
+}
+
+// The only other host may have lost the folder by its patch, or it mounts one of that path.
+TEST(LocalVms, TheyCountAgainstAPatchUnlessASoundHostLacksTheirFolderToo) {
+  for (const bool is_served : {false, true}) {
+    Rig rig(1, is_served ? 4 : 2, 4096);
+    keep_disks_local(rig, 3);
+    if (is_served) rig.hosts["r0h3"].self.mutable_census()->mutable_storage(0)->set_is_local(false);
+    let_the_patch_break_starts(rig);
+    rig.submit(kRollAll);
+    EXPECT_TRUE(rig.run_until([&] { return rig.job().halted(); }));
+    EXPECT_THAT(rig.job().reason(), HasSubstr("failed in a row"));
+    EXPECT_EQ(count_patched(rig), 1);
+  }
 }
 
 TEST(UnknownDomains, ARollSkipsTheHostIfThePolicySaysSo) {
@@ -130,6 +213,15 @@ TEST(UnknownDomains, TheCommandIsToldOfAHostWithRoomAndTheJobEndsOnceTheDomainHa
     EXPECT_FALSE(rig.cell->is_still_unmovable(asked));
     EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
   }
+}
+
+TEST(UnknownDomains, NoCommandIsGivenANameThatLooksLikeAnOption) {
+  Rig rig(1, 2, 2048, {.unmovable_command = true});
+  start_domain(rig, "--all");
+  set_policies(rig, "policies { name: 'all' if_unmovable: command }");
+  rig.submit(kEvacuate);
+  EXPECT_EQ(rig.finish().state(), api::Job::failed);
+  EXPECT_TRUE(rig.unmovable_guests.empty());
 }
 
 TEST(UnknownDomains, NoCommandRunsForOneThatMerelyLacksALabel) {

@@ -132,7 +132,8 @@ void ModelHosts::migrate(Host& host, const wire::Orders::Migrate& order) {
     image.guest.set_arrived_by(spec.id());
     image.inbound = side_of(spec, wire::DESTINATION);
     const bool lacks_xml = spec.vm().has_machine() && order.domain().empty();
-    const bool refuses = host.refuses || (!rejected.empty() && spec.vm().name() == rejected);
+    const bool refuses =
+        host.refuses || (!rejected.empty() && spec.vm().name().starts_with(rejected));
     if (host.self.cordoned() || refuses || lacks_xml) image.inbound->set_state(wire::REFUSING);
   }
 }
