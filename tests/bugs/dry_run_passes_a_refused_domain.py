@@ -23,10 +23,10 @@ def check() -> Optional[str]:
     definitions = lambda: [host.libvirt.virsh("dumpxml", "--inactive", name) for name in names]
     before = definitions()
 
-    def findings() -> set[tuple[str, str]]:
+    def findings(blocks: bool = True) -> set[tuple[str, str]]:
         hosts = rack.get("readiness")["items"]
         found = [one for each in hosts for one in each["readiness"].get("findings", [])]
-        return {(one["reason"], one.get("vm", "")) for one in found}
+        return {(one["reason"], one.get("vm", "")) for one in found if one["blocks"] == blocks}
 
     if not within(30, lambda: findings() == EXPECTED):
         return f"the report has {sorted(findings())}"
@@ -43,7 +43,10 @@ def check() -> Optional[str]:
     is_tainted = lambda name: "custom-monitor" in host.libvirt.virsh("dominfo", name)
     if definitions() != before or any(map(is_tainted, names)):
         return "the report or the dry run changed a domain"
+    splits = findings(blocks=False)
     happened = outcomes("enrol all")
+    if not within(30, lambda: findings(blocks=False) == splits):
+        return f"it foretold {sorted(splits)}, and after the enrolment has {findings(blocks=False)}"
     assert happened == [("cached", True), ("fit", False), ("local", False)], happened
     return None if foretold == happened else f"the dry run said {foretold}, and not {happened}"
 

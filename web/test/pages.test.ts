@@ -303,3 +303,28 @@ test("every badge has a contrast of 4.5 to 1, in both themes", async () => {
       expect(await tab.page.locator(".state").nth(index).evaluate(contrastOf)).toBeGreaterThan(4.5);
   }
 });
+
+test("readiness counts the hosts that are blocked, and lists one reason's VMs", async () => {
+  const finding = (reason: string, vm: string, blocks: boolean) => ({
+    reason,
+    vm,
+    blocks,
+    detail: `about ${vm}`,
+    advice: `Mend ${reason}.`,
+  });
+  const findings = [finding("would_be_split", "web", false), finding("unmovable", "<b>db", true)];
+  const tab = await stage("/readiness", {
+    status: aStatus(),
+    readiness: [
+      aHost("h1", { readiness: { vms: 2, findings } }),
+      aHost("h2", { readiness: { vms: 1, findings: [finding("would_be_split", "mail", false)] } }),
+      aHost("h3"),
+    ],
+  });
+  await tab.shows("Blocked: 1 of 3 hosts.");
+  await tab.shows("An older leader can't judge h3.");
+  await tab.shows("about mail");
+  await tab.page.getByRole("link", { name: "Unmovable" }).click();
+  await tab.page.getByText("about mail").waitFor({ state: "detached" });
+  await tab.shows("about <b>db");
+});

@@ -52,6 +52,10 @@ class Assessor {
       if (host.report->host().empty() || host.status->dead()) continue;
       Kind& kind = kinds_[*host.hypervisor_digest];
       if (kind.size() < 2) kind.push_back(&host);
+      if (!host.status->reachable) continue;
+      for (const UnknownDomain& domain : host.report->census().domains()) {
+        first_with_domain_.try_emplace(domain.name(), &host);
+      }
     }
   }
 
@@ -111,6 +115,10 @@ class Assessor {
     const wire::Census::Inspection& seen = domain.inspection();
     std::string refusal = objection_to_enrolment(model_, host, spec_of(model_, host, domain));
     if (refusal.empty()) refusal = seen.refusal();
+    const Host* first = first_with_domain_.try_emplace(domain.name(), &host).first->second;
+    if (refusal.empty() && first != &host) {
+      refusal = first->name() + " runs a domain of that name too, and only one can be enrolled";
+    }
     note(Finding::enrolment_refused, domain.name(), refusal);
     if (!refusal.empty()) return false;
     note(Finding::disk_owners, domain.name(), seen.owners_refusal());
@@ -129,7 +137,9 @@ class Assessor {
   void check_move(const Host& host, const UnknownDomain& domain) {
     const wire::VmSpec spec = running_spec_of(model_, host, domain);
     note(Finding::unmovable, domain.name(), domain.inspection().unmovable());
-    check_destinations(host, domain.name(), spec, treatment_of(model_.rules(), spec), "");
+    const bool has_log = host.report->hypervisor().has_dirty_log();
+    check_destinations(host, domain.name(), spec, treatment_of(model_.rules(), spec),
+                       has_log ? "" : "its QEMU has no dirty log that Ferry can trust");
   }
 
   void check_move(const Vm& vm) {
@@ -174,7 +184,8 @@ class Assessor {
 
   const Model& model_;
   const SharedStorage storage_;
-  std::map<uint64_t, Kind> kinds_;  // by digest
+  std::map<uint64_t, Kind> kinds_;                             // by digest
+  std::map<std::string_view, const Host*> first_with_domain_;  // by its name
   api::Readiness found_;
 };
 

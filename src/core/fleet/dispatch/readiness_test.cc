@@ -16,6 +16,7 @@ class ReadinessReport : public ::testing::Test {
     uint64_t local_id = kShared;
     for (auto& [name, host] : rig.hosts.hosts) {
       host.self.mutable_hypervisor()->set_qemu_version("7.2.19");
+      host.self.mutable_hypervisor()->set_has_dirty_log(true);
       wire::Census::Storage& shared = *host.self.mutable_census()->add_storage();
       shared.set_folder("/nfs/");
       shared.set_id(kShared);
@@ -44,9 +45,9 @@ class ReadinessReport : public ::testing::Test {
     return *domain.mutable_inspection();
   }
 
-  std::vector<std::string> findings() {
+  std::vector<std::string> findings(const std::string& id = "r0h0") {
     rig.run(1s);
-    const api::Host host = rig.cell->hosts({.host = "r0h0", .readiness = true}).at(0);
+    const api::Host host = rig.cell->hosts({.host = id, .readiness = true}).at(0);
     std::vector<std::string> all;
     for (const api::Finding& one : host.readiness().findings()) {
       all.push_back(api::Finding::Reason_Name(one.reason()) + " " + one.vm());
@@ -94,6 +95,19 @@ TEST_F(ReadinessReport, TheLeadersOwnRefusalsAreThoseOfAnEnrolment) {
   rig.create("taken", "r0h1", 512);
   start_domain("taken");
   EXPECT_THAT(findings(), ElementsAre("enrolment_refused taken"));
+}
+
+TEST_F(ReadinessReport, OnlyOneOfTwoDomainsWithOneNameCanBeEnrolled) {
+  start_domain("appliance");
+  *rig.hosts["r0h1"].self.mutable_census()->mutable_domains() = census().domains();
+  EXPECT_THAT(findings(), ElementsAre("not_enrolled "));
+  EXPECT_THAT(findings("r0h1"), ElementsAre("enrolment_refused appliance"));
+}
+
+TEST_F(ReadinessReport, ASplitIsForetoldBeforeTheEnrolment) {
+  start_domain("fit");
+  rig.hosts["r0h0"].self.mutable_hypervisor()->set_has_dirty_log(false);
+  EXPECT_THAT(findings(), ElementsAre("would_be_split fit", "not_enrolled "));
 }
 
 TEST_F(ReadinessReport, PoliciesCount) {

@@ -127,7 +127,8 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
                         : add_error(id, "has never been heard, so its labels are not known");
       }
       ++seen;
-      if (seen < hosts.size() && (seen == kHostsOfAPage || items_.size() >= kDomainsOfAPage)) {
+      const bool has_made_enough = !request_.dry_run() && items_.size() >= kDomainsOfAPage;
+      if (seen < hosts.size() && (seen == kHostsOfAPage || has_made_enough)) {
         next_ = id;
         break;
       }

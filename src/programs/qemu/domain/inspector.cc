@@ -26,6 +26,8 @@ using Verdicts = Inspector::Verdicts;
 constexpr Duration kInterval = 5s;
 // So that a dry run has the verdict on a domain that has only just started.
 constexpr Duration kPatienceForNewDomain = 300ms;
+// An inspection that takes longer has hung, and what the last one said may no longer be true.
+constexpr Duration kLongestInspection = 20s;
 constexpr size_t kFieldBytes = 8;  // more than protobuf adds to one
 
 std::string join(const std::vector<std::string>& reasons) {
@@ -120,6 +122,7 @@ void Inspector::refresh(const Subjects& subjects) {
     if (next_.valid() && next_.wait_for(patience) == std::future_status::ready) last_ = next_.get();
   };
   collect(Duration::zero());
+  if (next_.valid() && now() > due_at_ + kLongestInspection) last_ = {};
   const bool has_new_domain = std::ranges::any_of(subjects, [this](const auto& entry) {
     return !entry.second.is_under_ferry && verdict_on(last_, entry) == nullptr;
   });
