@@ -16,6 +16,7 @@ HollowHost::HollowHost(HollowCell& cell, std::unique_ptr<net::Credentials> crede
 
 void HollowHost::boot() {
   host_.emplace(*this, *host::State::open(*this, description_, {}), std::vector<wire::Outcome>());
+  if (description_.has_hypervisor()) host_->set_hypervisor(description_.hypervisor());
   if (now() >= cut_until_) connect();
   host_->tick();
   tick_timer_.after(net::jittered(host::kTickInterval),

@@ -40,7 +40,8 @@ struct HollowCell {
 // processes and no guest memory.
 class HollowHost final : public host::Machine {
  public:
-  // `description` also lists the guests that it starts with.
+  // `description` also lists the guests that it starts with, and may have a hypervisor and a
+  // census, which never change.
   HollowHost(HollowCell& cell, std::unique_ptr<net::Credentials> credentials,
              wire::Report description);
 
@@ -78,6 +79,10 @@ class HollowHost final : public host::Machine {
   }
   void save_outcome(const wire::Outcome&) override {}
   void erase_outcome(const std::string&) override {}
+  bool may_have_other_vms() const override { return description_.has_census(); }
+  void list_domains(const std::function<void(const wire::Census&)>& on_answer) override {
+    after(0s, [this, on_answer] { on_answer(description_.census()); });
+  }
   Result<host::GuestPtr> reserve(const wire::VmSpec& spec, Generation generation) override;
   Result<host::GuestPtr> make_stand_in(const wire::VmSpec& spec, Generation generation) override;
 

@@ -15,6 +15,7 @@
 #include <list>
 #include <ranges>
 
+#include "hollow_domains.h"
 #include "hollow_guest.h"
 
 namespace ferry::bench {
@@ -36,6 +37,7 @@ struct Options {
   uint32_t rack_uplink_mbit = 0;
   uint64_t kinds_of_hardware = 1;
   double share_of_pairs_cut = 0;
+  uint64_t domains = 0;
 };
 
 wire::Report describe(const Options& options, uint64_t index) {
@@ -60,6 +62,10 @@ wire::Report describe(const Options& options, uint64_t index) {
     const uint64_t size = (index + number / options.hosts) % kGuestGib.size();
     spec.set_pages(kGuestGib[size] * kGiB / kPageBytes);
     spec.set_vcpus(16);
+  }
+  if (options.domains > 0) give_libvirt(report);
+  for (uint64_t number = index; number < options.domains; number += options.hosts) {
+    add_domain(report, number);
   }
   return report;
 }
@@ -136,6 +142,7 @@ int main(int argc, char** argv) {
   app.add_option("--controllers", options.controllers)->required()->delimiter(',');
   app.add_option("--hosts", options.hosts);
   app.add_option("--guests", options.guests);
+  app.add_option("--domains", options.domains, "That run outside Ferry, and can't be enrolled");
   app.add_option("--transfer-s", options.transfer_s, "How long a migration takes, on average");
   app.add_option("--patch-s", options.patch_s, "How long a reboot takes");
   app.add_option("--host-gib", options.host_gib);
