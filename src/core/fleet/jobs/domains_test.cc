@@ -1,4 +1,5 @@
 #include "core/fleet/testing/real_vms_rig.h"
+#include "wire/domain_names.h"
 
 namespace ferry::fleet::testing {
 namespace {
@@ -44,6 +45,56 @@ TEST_F(Domains, NoPolicyIsFollowedForAStray) {
   EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
   EXPECT_EQ(rig.host("r0h1").patch_level(), "new");
   EXPECT_EQ(rig.vm("web").state(), api::Vm::running);
+}
+
+TEST_F(Domains, TheReportPassesAStrayThatAnEnrolmentWouldTake) {
+  shut_down();
+  start_outside_ferry("r0h1");
+  rig.run(1s);
+  const api::Host host = rig.cell->hosts({.host = "r0h1", .readiness = true}).at(0);
+  const auto& findings = host.readiness().findings();
+  EXPECT_EQ(std::ranges::count(findings, api::Finding::enrolment_refused, &api::Finding::reason),
+            0);
+  EXPECT_EQ(std::ranges::count(findings, api::Finding::not_enrolled, &api::Finding::reason), 0);
+}
+
+TEST_F(Domains, AStrayNeedsNoPolicyInADryRun) {
+  shut_down();
+  start_outside_ferry("r0h1");
+  rig.hosts["r0h1"].self.mutable_census()->add_domains()->set_name("legacy");
+  api::Rules rules;
+  api::Rules::Policy& policy = *rules.add_policies();
+  policy.set_name("old");
+  policy.set_selector("name=legacy");
+  policy.set_if_unmovable(api::Rules::Policy::wait);
+  rig.cell->set_rules(rules);
+  rig.run(1s);
+  const api::Plan plan = rig.submit(std::string(kEvacuate) + " dry_run: true", "dry").plan();
+  EXPECT_EQ(plan.unplaced_size(), 2);
+  EXPECT_TRUE(std::ranges::none_of(plan.unplaced(), &api::Waiting::fits_nowhere));
+}
+
+TEST_F(Domains, ADomainWithAnOddNameIsFoundAgainAsAStrayOrToBeRestored) {
+  const std::string domain = "Finance DB (prod)";
+  const std::string guest = wire::guest_name_for(domain);
+  rig.create(guest, "r0h2", kMib, "machine {}");
+  wire::Census& census = *rig.hosts["r0h2"].self.mutable_census();
+  define("r0h2", "its-uuid");
+  census.mutable_identities(0)->set_name(guest);
+  for (const bool is_restoring : {true, false}) {
+    rig.run(2s);
+    rig.hosts.kill_guest(rig.hosts["r0h2"], guest);
+    rig.hosts["r0h2"].self.mutable_outcomes()->rbegin()->set_shut_down(true);
+    rig.run(3s);
+    wire::Census::Domain& listed = start_outside_ferry("r0h2");
+    census.mutable_identities()->RemoveLast();
+    listed.set_name(domain);
+    listed.set_is_restoring(is_restoring);
+    if (!is_restoring) rig.submit(R"(kind: evacuate hosts: "r0h2")");
+    ASSERT_TRUE(rig.run_until([&] { return rig.hosts["r0h2"].images.contains(guest); }, 10s));
+    EXPECT_EQ(rig.hosts["r0h2"].images[guest].guest.spec().domain_name(), domain);
+    census.clear_domains();
+  }
 }
 
 TEST_F(Domains, ANamesakeIsNoStray) {

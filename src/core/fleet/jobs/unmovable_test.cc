@@ -160,6 +160,7 @@ TEST(LocalVms, ManyOfThemFailNoSoundHostAndHoldUpOnlyTheirOwn) {
     rig.submit(kRollAll);
     EXPECT_EQ(rig.finish().state(), api::Job::completed) << rig.job().reason();
     EXPECT_EQ(count_patched(rig), hosts - 1);
+    EXPECT_EQ(rig.job().canary().proven_size(), 1) << "no canary has carried a guest";
     EXPECT_LT(rig.job().ended_at() - rig.job().created_at(), 120);
   }
 }
