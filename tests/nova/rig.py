@@ -97,6 +97,7 @@ class Instance:
 
     def migrate(self):
         there = other_than(self.host())
+        CONF.set_override("live_migration_inbound_addr", LAB["addresses"][there], "libvirt")
         self.act("os-migrateLive", {"host": there, "block_migration": False})
         return there
 
@@ -146,7 +147,7 @@ class Rig(integrated_helpers._IntegratedTestBase):
 
     def adapt(self, driver):
         """For libvirt's own migrations. It can't tell that the lab's tmpfs is shared."""
-        driver._live_migration_uri = lambda to: URIS.get(to) or URIS[LAB["hosts"][to]]
+        driver._live_migration_uri = lambda to: URIS[LAB["hosts"][to]]
         driver._live_migration_flags |= libvirt.VIR_MIGRATE_UNSAFE
 
     def restart_compute(self, host):

@@ -2,6 +2,7 @@
 
 from rig import FERRY, LAB, OUT, URIS, A, B, Rig, lab, other_than, until, virsh  # first: see there
 
+import functools
 import os
 import sys
 import traceback
@@ -77,6 +78,24 @@ class Scenes(Rig):
         until(lambda: self.vm.guest().get("foreign_qemu"), "its enrolment")
         self.move()
 
+    def paused(self):
+        """Ferry can't move a paused VM out of libvirt's own QEMU, so then libvirt does."""
+        for is_left_to_libvirt in True, False:
+            self.vm.act("pause")
+            self.vm.await_status("PAUSED")
+            until(lambda: self.vm.guest().get("suspended"), "Ferry to notice")
+            if is_left_to_libvirt:
+                until(lambda: self.vm.guest().get("unmovable"), "Ferry to say so")
+            there = self.vm.migrate()
+            until(lambda: self.vm.host() == there == self.vm.guest()["host"], "both records")
+            self.vm.await_status("PAUSED")
+            until(lambda: virsh(there, "domstate", self.vm.name).strip() == "paused", "libvirt")
+            self.vm.act("unpause")
+            guest = self.check_records(there)
+            self.assertEqual(is_left_to_libvirt, guest.get("foreign_qemu", False))
+            if is_left_to_libvirt:
+                self.move()
+
     def hold_a_move(self, point):
         lab("hold_at", point)
         there = self.vm.migrate()
@@ -144,9 +163,8 @@ class Scenes(Rig):
 
     def leaving(self):
         """Nova's own migration takes a released VM out of the QEMU that Ferry has started."""
-        here = self.move()["host"]
+        self.move()
         self.assertEqual(0, lab("release_all"))
-        self.flags(live_migration_inbound_addr=LAB["addresses"][other_than(here)], group="libvirt")
         there = self.vm.migrate()
         until(lambda: self.vm.host() == there, "libvirt's migration")
         self.assertEqual([there], self.vm.copies())
@@ -170,6 +188,14 @@ class Scenes(Rig):
             there = self.vm.migrate()
             until(lambda: reached, step)
             self.restart_compute(here)
+            self.check_records(there)
+
+    def destination_crashes(self):
+        for step in STEPS:
+            there = other_than(self.vm.host())
+            reached = self.at_step(step, functools.partial(self.restart_compute, there))
+            self.vm.migrate()
+            until(lambda: reached, step)
             self.check_records(there)
 
 
