@@ -8,6 +8,7 @@
 
 **Fix.** The destination clears each page that it reserves in place.
 
-**Test.** `second_move_of_a_grown_guest_crawls` in tests/bugs.
+**Test.** `second_move_of_a_grown_guest_crawls` in tests/bugs. It runs alone. Among the 40 long cases that start together it once failed CI at 29,000 pages a second, a hundred times the bug's rate.
+At a load of 130 the sound move took 12 and 14.5 s, at an even pace, against the test's 15 s. Its limits and its workload are unchanged.
 
 **Cost.** To reserve the memory of a fully touched guest without `huge_pages` now takes as long as to clear it. The guest runs meanwhile.

@@ -23,7 +23,8 @@ def cases():
         for line, case in listed.items():
             for mode in ("postcopy", "hybrid") if case["mode"] == "both" else (case["mode"],):
                 name = "-".join([bug, *line.split(), mode])
-                yield bool(case.get("long")), pytest.param(line, mode, case, id=name)
+                marks = [pytest.mark.alone] if case.get("alone") else []
+                yield bool(case.get("long")), pytest.param(line, mode, case, id=name, marks=marks)
 
 
 def run(line, mode):
