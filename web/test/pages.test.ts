@@ -253,7 +253,7 @@ test("a phone shows a link to every page", async () => {
   await tab.page.setViewportSize({ width: 360, height: 800 });
   await tab.shows("Cells led");
   const links = await tab.page.getByRole("navigation", { name: "Pages" }).getByRole("link").all();
-  expect(links).toHaveLength(7);
+  expect(links).toHaveLength(8);
   for (const each of links) {
     const { x, width } = (await each.boundingBox())!;
     expect(x + width).toBeLessThanOrEqual(360);
