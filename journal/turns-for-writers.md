@@ -5,7 +5,7 @@
 On a sound uplink of 1.2 links they lost 0.6 s. A host's own moves [already took turns](../src/core/transport/turns.h), but no host sees another's.
 Guests that outrun their links are split for half of their moves, so one reboot of a switch could freeze a whole rack of them.
 
-**Nothing here is measured yet.** The thresholds are reasoned.
+The thresholds are reasoned. [The last section](#what-the-first-runs-showed) has the few runs that there are.
 
 ## The design
 **One rule for every link.** A move needs twice what its guest writes, but no more than it would get alone. Moves may share a link while each keeps four fifths of its need. So there is no class of heavy writers: ten guests at 10% are held to it too.
@@ -39,3 +39,15 @@ Neither of these is measured yet.
 - **A source sends to further destinations** if a calm guest's pre-copy runs at under 60% of the rate of the source's last four moves. Before, that took a move that was five times too slow.
   Each move counts for at least a third of the link, in case the source itself has slowed. A source that has completed no move has nothing to compare with, and sends one.
 - **An unknown uplink's moves double** until it has first been full, if all jobs are hybrid. Sixteen then take three steps, and not fourteen. The count goes by steady rates, since one move's peak is inflated by bursts. Post-copy keeps the steps of one, since each move too many there stalls a guest.
+
+## What the first runs showed
+All were on a machine with six to ten times more work than cores.
+
+- **Three guests at k = 0.4, behind one link's worth of uplink,** ended one after the other, at 12, 20 and 28 s. With a limit of 1 s, all went whole in eleven runs of eleven.
+- **Four at k = 0.45** lost 0.137 s each, and the job took 52 s. Two went at once at first, and both were split. The likely cause is that a slow pass understates a rate of writing.
+- **Guests at k = 0.4, 0.9 and 2** lost 0.02, 0.24 and 1.65 s in a job of 36 s. Under a leader of 0.4, which gives no turns, they lost 0.02, 2.5 and 8.1 s in 31 s. With the leader killed after 12 s, every move ended by itself.
+- **Turns can cost a job much.** In `flap`, two of four guests were held until the others had ended, and the job took 117 s. It took 82 s before there were turns, on a machine as busy.
+
+Two faults were found:
+- **A guest awaited its split behind a slow source,** by the simulator's grey seed 50. Turns went by what a link claims, and splits by what it had shown. So the second move did not yield, and its held passes took half of the link from the guest that was split. Both now go by the claim.
+- **A busy guest would have yielded to a copy of local disks,** for hours. That was found by reading. Such a copy now has no place in the queue.

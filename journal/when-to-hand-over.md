@@ -68,7 +68,7 @@ The large guests were not run. The outrunner will probably send more than its ta
 - **A hurry is judged only between passes.** A job that turns urgent, or a window that closes, waits for a whole slow pass.
 
 ## What was changed after it
-None of this is measured yet. The figures are reckoned for a guest that writes evenly.
+The figures here are reckoned for a guest that writes evenly. [The next section](#what-the-first-runs-showed) has the runs.
 
 - **Progress.** The source's count of all pages sent is [progress too](bugs/passes-patient-move-is-called-stuck.md).
 - **A sweep is judged by the rest that it saved,** over the pages that it sent. The sweeps' own counts lag by half a pass, so they count only within the samples' error. For a guest of under 4 MiB, as in the simulator, that error is 0.
@@ -78,7 +78,34 @@ None of this is measured yet. The figures are reckoned for a guest that writes e
 - **A first pass gains only if it leaves at most 52%,** which is k = 1.7. So at k = 2 the job should take as long as before the rule, and the guest lose as much. **The goal of 3.4 s is given up:** no pass leaves under 50% of the data, against 57% after the first.
 - **A hurry acts in mid-pass.** Urgency and the window's end are now apart, since an urgent move must still make its first pass.
 
-The simulator's check of a slow source can still fail for a guest with k near 1 whose passes truly gain: five passes and the rest come to 2.5 copies.
+## What the first runs showed
+One run of each case, with the cures above and [the leader's turns](turns-for-writers.md), **on a machine with six times more work than cores.** The last four rows are bound by CPU there, and say little.
+
+| case | lost, s | goal | job, s |
+| --- | --- | --- | --- |
+| brownout | 0.046, whole | 0.1, met | 39 |
+| shared-uplink | 0.137, two of four whole | 0.1, **missed** | 52 |
+| flap | 1.25 | 2, met | 117 |
+| hung-receiver | 0.005, whole | 0.1, met | 32 |
+| three-quarters | 0.52 | 0.1, **missed** | 36 |
+| twice | 6.1 | 3.4, **missed** | 23 |
+| rtt10 | 0.31 | 0.06, **missed** | 24 |
+| rtt50 | 0.50 | 0.3, **missed** | 20 |
+
+**The slow source still failed,** now at grey seed 50 and no longer at 143. Its check is unchanged. The scene was then forced, with guests that write about as fast as the slow link carries or faster. The check allows about 2.5 copies' time.
+
+| rule | runs | the longest, in copies | least margin |
+| --- | --- | --- | --- |
+| no guest [awaits its split](turns-for-writers.md#what-the-first-runs-showed) behind a slow host | 48 | 2.53 | -0.04 |
+| and the next two changes, which were not measured apart | 80 | 1.98 | 0.48 |
+
+- **A moment's congestion earned a whole pass.** A pass of a minute counted as hindered for its first seconds. Congestion must now cover half of it.
+- **Chance passed for a gain.** Rests of 159, 148, 123, 106 and 98 pages each earned another pass. A gain must now be twice the square root of the rest, which is under the price from 1,600 pages on.
+
+Two other cures were argued and dropped. A price of 100 ms would split guests from k = 0.75 on. To hurry the moves of a host that is called slow would split guests in a brownout.
+
+**One long outage bought eight passes.** In `long-cut`, a guest that outruns its link was copied seven more times after a cut of 60 s, and was then split all the same. The job took 161 s, of the 180 that the scenario allows.
+The rule took that cut for a habit. A first outage now counts as 4 s at most, and the job took 96 s.
 
 ## Wrong guesses
 - **That congestion is always worth waiting out.** The simulator's source that is slow for good (seed 1600) made 14 passes on a link that never changed. A hindrance that slows no pass is now awaited only for as long as the split would last. The tables above predate that. Afterwards one run of the brownout lost 0.023 s, and one of the shared uplink 0.027 s.

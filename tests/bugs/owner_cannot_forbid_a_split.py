@@ -1,4 +1,4 @@
-"""A guest that outruns its link is split, though its owner would rather it stayed. Breaks P234."""
+"""A guest that outruns its link is split, though its owner would rather it stayed. Breaks P235."""
 
 from fleet import ENDED, main, until
 from roll_scenes import RolledFleet

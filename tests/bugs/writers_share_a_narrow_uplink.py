@@ -1,6 +1,6 @@
 """Three busy guests share an uplink that carries a third of what it claims, so no move gains on its guest.
 
-The leader knew no rates of writing, and let all three go at once. Breaks P233.
+The leader knew no rates of writing, and let all three go at once. Breaks P234.
 """
 
 from fleet import Fleet, main, until
