@@ -94,7 +94,7 @@ def measure(way: str, fault: str) -> str:
         client.read_back()
     wrong = client.errors + image.kernel_bugs(console_of("web"))
     wait_s = client.longest_wait(began, time.time())
-    moves = fleet.api.insist("GET", "/v1/migrations")["items"]
+    moves = fleet.api.insist("GET", "/v1/migrations", None)["items"]
     how = "".join(f"; {each['mode']}{', whole' * each.get('whole', False)}" for each in moves)
     return f"{outcome}; longest wait {wait_s:.2f} s{how}{''.join(f'; {w}' for w in wrong[:1])}"
 
