@@ -66,6 +66,7 @@ def measure(way: str, fault: str) -> str:
     fleet = Deployment(shape, (), real_vms=True)
     for controller in fleet.controllers.values():
         controller.flags["default-mode"] = None  # in place of the lab's
+        controller.whole_handover = True
     fleet.start()
     os.environ["FERRY_CONFIG"] = str(credentials.CLI_CONFIG)
     source, destination = fleet.hosts.values()
