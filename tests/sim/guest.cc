@@ -62,6 +62,7 @@ void Guest::receive(uint64_t connection, const wire::GuestCommand& command, OnSt
       status.set_refusal(refusal);
       status.set_tracking(tracking_);
       status.set_sweeps(sweeps_);
+      status.set_not_yet(is_behind_);
       if (command.has_stop() && run_ == Status::STOPPED) {
         if (tracking_) find_writes({0, pages.size()});
         status.set_state(state());
@@ -110,6 +111,8 @@ void Guest::track(const wire::GuestCommand::Track& command) {
   if (!tracking_) dirty_.set().insert(all);
   if (!tracking_ && sweeps_) writable_.set().insert(all);
   tracking_ = command.on();
+  is_behind_ = sweeps_ && command.may_be_repeated() && stage_.random.percent(3);
+  if (is_behind_) return stage_.reach("track repeated");
   const PageRange swept{command.sweep_from(), std::min(command.below(), all.end)};
   find_writes(command.has_sweep_from() ? swept : all);
   if (!command.only_prepares()) writable_.set().erase(swept);

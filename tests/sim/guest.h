@@ -138,6 +138,7 @@ class Guest final : public migration::SourceMemory {
   uint64_t connections_ = 0;
   uint64_t agent_ = 0;  // the newest connection that has tried to change anything
   bool tracking_ = false;
+  bool is_behind_ = false;               // the latest Track has to be repeated
   std::vector<uint64_t> pages_to_load_;  // those that its Load has yet to read
   std::vector<Task> after_loading_;
   bool awake_ = false;

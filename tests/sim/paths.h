@@ -46,6 +46,7 @@ constexpr auto kPathNames = std::to_array<std::string_view>({
     "page map outlasted its channel",
     "dirty sync as a bitmap",
     "sweep",
+    "track repeated",
     "compared after the stop",
     "ran on for want of a pong",
     "arrived whole",
