@@ -452,6 +452,7 @@ Result<Description> Domain::look(bool ours, bool is_locked) {
     if (!is_locked && libvirt::has_job(*domain)) return fail(kHasJob);
     const Result<> pinned = guard_.pin(*domain, tpm_);
     if (!pinned) return fail(pinned.error());
+    was_pinned_ = true;
   }
   if (const Result<> locked = is_locked ? guard_.lock() : Result<>(); !locked) {
     return fail(locked.error());

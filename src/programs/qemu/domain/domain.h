@@ -214,6 +214,9 @@ class Domain {
   Result<Description> answer_ FERRY_GUARDED_BY(mutex_);
   std::string obstacles_ FERRY_GUARDED_BY(mutex_);
   wire::GuestStatus needs_ FERRY_GUARDED_BY(mutex_);
+
+  std::string unpinned_;     // the definition, as last seen without a pin. The thread's own
+  bool was_pinned_ = false;  // since then. Likewise
 };
 
 }  // namespace ferry::qemu

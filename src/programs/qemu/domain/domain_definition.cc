@@ -149,7 +149,11 @@ Result<std::string> Domain::settle_definition(const libvirt::Handle& domain, boo
     if (!defined) return defined;
     // An undefine would wait for the copy's job, like any other change.
     if (!was_ours_ && identity_.incoming) return defined;
-    if (ours && undefined_.empty() && is_under_ferry(*defined)) {
+    // A snapshot that met the pin has changed only libvirt's memory, so its file is written anew.
+    const bool is_unwritten = ours && std::exchange(was_pinned_, false) &&
+                              with_changed_disks(unpinned_, unpinned_, *defined) != unpinned_;
+    if (ours) unpinned_ = *defined;
+    if (ours && undefined_.empty() && is_under_ferry(*defined) && !is_unwritten) {
       const Result<> restored = restore_autostart(domain);
       return restored ? defined : fail(restored.error());
     }
