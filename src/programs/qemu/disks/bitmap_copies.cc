@@ -62,6 +62,8 @@ Result<> remove(Qmp& qemu, const Place& place) {
 
 Result<> BitmapCopies::make(Qmp& qemu) {
   finish_restoring(qemu);
+  // If the job ended just now, a later finish_restoring() would drop the new copies.
+  if (is_put_off_) return fail(drives::kHasBlockJob);
   const auto all = list(qemu);
   if (!all) return fail(all.error());
   may_exist_ = false;
