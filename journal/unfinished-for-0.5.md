@@ -6,16 +6,12 @@ Each has its changes to schemas in its first or second commit. Merge those toget
 
 | patch | what it has | what it lacks, or needs first |
 | --- | --- | --- |
-| [participants-and-started-log](experiments/unfinished/participants-and-started-log.patch) | one list of a handover's participants for both drivers; QEMU's own log for VMs that Ferry started | Its second commit can go alone, and before real disks. Its fifth needs its seventh. It makes the code longer, where we expected shorter |
 | [readiness-and-unmovable](experiments/unfinished/readiness-and-unmovable.patch) | a VM that can't move holds up only its host; `ferry readiness`; overcommitted hosts; more names; QEMU's namespace | It narrows one safeguard of a roll, for VMs with local disks. That needs a review |
 | [time-of-a-job](experiments/unfinished/time-of-a-job.patch) | where a job's time went, in the API, the command and the dashboard | Each move's end writes two more records, so time the control plane |
 | [prepared-move-outlasts-an-election](experiments/unfinished/prepared-move-outlasts-an-election.patch) | as it says, on top of the row above | the simulator, and a review of one narrowed test |
 | [handover-rule-and-turns](experiments/unfinished/handover-rule-and-turns.patch) | one rule for when to hand over; turns for heavy writers; further destinations; an owner's limits; fitted guests | It shares its first commit with `time-of-a-job`. See below |
 | [local-disks](experiments/unfinished/local-disks.patch) | the Spin model, the copy, pools and marks, the model guest's disk, and the planner's part | everything for real VMs; RAM is reserved during the first round |
 | [release-and-nova](experiments/unfinished/release-and-nova.patch) | `ferry release`; a saved VM's restore on its leader's word; anti-affinity and vCPUs; the driver for Nova | Its first commit builds only with its second. Its scenes are not in CI |
-| [snapshot-and-bitmap-races](experiments/unfinished/snapshot-and-bitmap-races.patch) | two small fixes for real VMs | Each passed twice, and needs ten runs |
-| [simulated-not-yet](experiments/unfinished/simulated-not-yet.patch) | simulated guests that answer `Track` with "not yet" | never built |
-| [first-move-benchmark](experiments/unfinished/first-move-benchmark.patch) | mends a crash at the end of `bench.first_move`, and turns its whole handovers on | The second commit has not run |
 | [precompiled-headers](experiments/unfinished/precompiled-headers.patch) | a cold build in 2,931 CPU s, against 4,319, in one run each | Five files fail under `-Werror`, and a second checkout mostly misses ccache |
 | [one-queue](experiments/unfinished/one-queue.patch) | one queue for the suite, by measured cost | A draft with one test. By the recorded costs it saves 8 minutes at most |
 
@@ -39,7 +35,6 @@ At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between pa
 - A share takes stock while a job that has overrun still moves guests, and [then calls them stranded](where-the-time-goes.md#the-promises).
 - Under KVM, the log of a first move has had only two exact copies checked, against 305 under QEMU 10's emulator. Three more checks broke off at a time limit, which has since been raised. `./dev stock` has not run with it.
 - When hosts' speeds vary in spells, 2 or 3 rolls of 6 under fake time halt as "much slower than before", on sound firmware. A source at a twentieth of its speed once had a sound host blamed. 3ba5b251 does the first too.
-- By reading, an enrolled VM's `ferry-qemu` hangs if tracking is turned off while its QEMU is frozen. The first patch has a fix.
 - Since long round trips are left to TCP, a lone move beside tenants that come and go in a deep queue took 4.2 times its share, where it took 1.8. A split guest lost 28 s after such tenants left, where it lost 24. Each is one run.
 - `test_one_lane_hangs_one_way_and_only_one_side_notices` takes the first urgent lane, which is dead if a dial was replaced. It failed so once, at a load of about 200.
 - There is no archive of a whole fleet of 0.2 among the fixtures, but only that release's store.
