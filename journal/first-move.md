@@ -52,13 +52,7 @@ After a `virsh dump` that succeeded, QEMU's settings were not as before. Only `m
 The likely cause, which was not shown, is that QEMU sends a whole buffer in each tick at any limit. The scene now takes the list's link down just before the stop, and asserts what it did before.
 
 ## Going back to 0.4
-An agent of 0.4 that finds no `ferry-qemu` makes a blank page log. After a hybrid commit it would then call stale copies good, if the destination has yet to get the list of good ones.
-So it takes a downgrade in that moment, or in a cut that begins then, and the death of `ferry-qemu` between the two agents. That is argued, was not tried, and is still open.
-
-| cure | why it was not taken |
-| --- | --- |
-| take the dirty pages out of the control block's `copied` at the commit | A provisional fetch may be served after the commit. It takes a page outside `copied` for one of which the destination has no copy, and clears its bit. The protocol would have to change first. |
-| give the control block a format that 0.4 refuses | Every downgrade in a split would then lose the VM, even with a living `ferry-qemu`. |
+An agent of 0.4 that finds no `ferry-qemu` makes a blank page log. After a hybrid commit it called stale copies good. [That bug's file](bugs/going-back-gives-stale-pages.md) has the cure, and two that were not taken.
 
 ## Against `virsh migrate`
 Linux with Redis, 384 MiB, 200 Mbit/s, QEMU 10 under emulation. The two ways ran side by side, on a machine with about five runnable threads for each core.

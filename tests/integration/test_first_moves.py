@@ -1,9 +1,7 @@
 """A domain that was enrolled as it ran is pre-copied, with QEMU's own dirty log for its last passes."""
 
-import json
 import os
 import signal
-import threading
 from pathlib import Path
 
 import pytest
@@ -13,6 +11,7 @@ from tests.integration.rigs import previous_release
 from tests.integration.rigs.agents import until
 from tests.integration.rigs.fleet import Fleet
 from tests.integration.rigs.libvirt_relay import relay_messages
+from tests.integration.rigs.log_scene import BEGINS, HOLDS, LOOKS, SPLIT, STOPS, WHOLE, LogScene
 from tests.integration.rigs.real_vms import STORAGE, LinuxAgents, meddling, with_linux
 from tests.integration.test_large_vms import nodes, regions
 from tests.integration.test_running_domains import (
@@ -34,19 +33,14 @@ from tests.lab.linux.network import TenantNetwork
 
 pytestmark = pytest.mark.usefixtures(qemu_10.__name__)
 
-WHOLE = {"mode": "HYBRID", "whole_handover_ms": 5000}
-SPLIT = {"mode": "HYBRID", "whole_handover_ms": 0}
-# What ferry-qemu tells QEMU to begin its log, to look at that, and to stop and hold the VM.
-BEGINS, LOOKS, STOPS, HOLDS = b'"migrate"', b'"query-migrate"', b'"stop"', b'"dump-guest-memory"'
 
-
-class Scene:
+class Scene(LogScene):
     """A busy VM that is enrolled on `a`. Its commands to QEMU can be held up on their way."""
 
     def __init__(self, is_ballasted=False, **keys):
+        super().__init__()
         make = LinuxAgents if is_ballasted else agents_with_qemu_10
         self.bed = bed = make(**{"link_mbit": 1000, "hosts_per_rack": 2} | keys)
-        self._awaited, self._action, self._ended = [], None, threading.Event()
         relay_messages(bed.a, self._on_message)
         plain = boot_plain(bed, ["disk", "churn"], disk=bed.make_disk())
         self.vm = await_movable(enrol(bed, plain))
@@ -64,54 +58,6 @@ class Scene:
             os.pwrite(notes.fileno(), ballasted, offset)
         crash_process(self.bed, self.vm)
 
-    def _on_message(self, message):
-        if self._awaited and self._awaited[0] in message:
-            if len(self._awaited) > 1:
-                return self._awaited.pop(0)
-            self._awaited.clear()
-            try:
-                self._action()
-                self._action = None
-            finally:
-                self._ended.set()
-
-    def before(self, *commands, do):
-        """The last of these commands waits for `do`, the next time that they come in this order."""
-        self._ended.clear()
-        self._action, self._awaited = do, list(commands)
-
-    def has_happened(self):
-        until(self._ended.is_set, "that command")
-        assert self._action is None
-
-    def ask(self, command, **arguments):
-        request = json.dumps({"execute": command, "arguments": arguments})
-        return json.loads(self.vm.virsh("qemu-monitor-command", request))["return"]
-
-    def settings(self):
-        """All that a log changes in QEMU."""
-        names = sorted(node["node-name"] for node in self.ask("query-named-block-nodes"))
-        parameters = {"block-bitmap-mapping": []} | self.ask("query-migrate-parameters")
-        return self.ask("query-migrate-capabilities"), parameters, names
-
-    def log_is(self, status):
-        until(lambda: self.ask("query-migrate").get("status") == status, f"a log that is {status}")
-
-    def move_with_lasting_log(self):
-        """Its handover is held from the log's start until `repeat_order()`."""
-        moves = []
-        self.before(BEGINS, do=lambda: until(lambda: moves, "it")[0].order(self.bed.a, wait=True))
-        moves.append(self.bed.move(self.vm, **WHOLE))
-        self.has_happened()
-        self.log_is("active")
-        return moves[0]
-
-    def abort(self, move):
-        for host in move.source, move.destination:
-            move.tell(host, "ABORT")
-        assert move.outcome(move.source)["result"] == "ABORTED"
-        until(lambda: self.vm.state(move.destination) is None, "its destination to forget it")
-
 
 def keepers():
     """The processes that would put a QEMU's settings back."""
@@ -121,23 +67,23 @@ def keepers():
     return [pid for pid in found if "keep-settings" in (arguments(pid) or "")]
 
 
-@pytest.mark.parametrize("form", ["whole", "put_off", "outrun", "late_list", "forgotten_bits"])
+FORMS = ["whole", "put_off", "outrun", "late_list", "forgotten_bits"]
+
+
+@pytest.mark.parametrize("form", [*FORMS, pytest.param("gone_back", marks=previous_release.needed)])
 @with_linux
 def test_it_arrives_byte_for_byte(form):
     """`late_list`: QEMU misses the deadline of its last list. `forgotten_bits`: both of the
-    processes that have the dirty bits die after the commit."""
+    processes that have the dirty bits die after the commit. `gone_back`: the same, and the next
+    ones are the previous release's."""
     keys = {"hold": ["residue", "handover"], "flags": {"r0h1": meddling("never_run")}}
     scene = Scene(link_mbit=200 if form == "outrun" else 1000, **keys)
     bed, vm = scene.bed, scene.vm
     memory = os.open(f"/proc/{own_qemu(vm)}/mem", os.O_RDONLY)
     address = int(monitor(vm, "gpa2hva 0").split()[-1], 16)
 
-    def set_the_lists_link(state):
-        with bed.a.on_its_network():
-            system.run("ip", "link", "set", "lo", state)
-
     if form == "late_list":
-        scene.before(STOPS, do=lambda: set_the_lists_link("down"))
+        scene.before(STOPS, do=lambda: scene.set_the_lists_link("down"))
     move = bed.move(vm, **(WHOLE if form in ("whole", "put_off") else SPLIT))
     if form == "put_off":
         bed.reach("residue")
@@ -148,9 +94,11 @@ def test_it_arrives_byte_for_byte(form):
         bed.heal(cut)
     bed.release("residue")
     bed.reach("handover")
-    set_the_lists_link("up")
+    scene.set_the_lists_link("up")
     stopped = os.pread(memory, MIB << 20, address)
-    if form == "forgotten_bits":
+    if form == "gone_back":
+        bed.a.programs = previous_release.PROGRAMS
+    if form in ("forgotten_bits", "gone_back"):
         crash_process(bed, vm, with_agent=True)
     bed.release()
     assert move.outcome(bed.b)["result"] == "COMPLETED"

@@ -175,6 +175,13 @@ std::string_view ControlBlock::saved_state() const {
   return {state(), std::min<size_t>(header().state_bytes, wire::kMaxStateBytes)};
 }
 
+// Foreign RAM outlives the process that has its dirty bits, and an agent of 0.4 would then take
+// every bit for clear. So that agent must find no copies. Such a guest never arrived by a move, and
+// has no other use for its set of provisional pages.
+migration::PageSet ControlBlock::copied() const {
+  return header().format == kForeignFormat ? provisional() : page_set(2);
+}
+
 migration::PageSet ControlBlock::page_set(uint64_t index) const {
   return {file_.words(offset_of_set(index, pages_), migration::words_for(pages_)), pages_};
 }
