@@ -47,8 +47,10 @@ void Host::migrate(const wire::Orders::Migrate& order, double leaders_date) {
 wire::Attempt<> Host::check_movable(const GuestPtr& guest, const wire::MigrationSpec& spec) {
   if (!guest) return fail(wire::GUEST_ABSENT);
   if (!guest->is_at_rest()) return fail(wire::GUEST_BUSY);
-  if (const std::string obstacle = guest->condition().unmovable(); !obstacle.empty()) {
-    return fail(wire::GUEST_UNMOVABLE, obstacle);
+  const wire::GuestCondition condition = guest->condition();
+  if (!condition.unmovable().empty()) return fail(wire::GUEST_UNMOVABLE, condition.unmovable());
+  if (spec.mode() == wire::HYBRID && !condition.no_hybrid().empty()) {
+    return fail(wire::WRITES_UNTRACKED, condition.no_hybrid());
   }
   // Never run a migration id twice. The destination may still hold provisional copies from the
   // first run, and a fresh record would not know to invalidate them.

@@ -29,6 +29,23 @@ class HostMigrations : public Rig {
   }
 };
 
+TEST_F(HostMigrations, AGuestThatRulesHybridModeOutIsOfferedOnlyForPostcopy) {
+  const auto guest = create("vm");
+  guest->says.set_no_hybrid("it has no room for a log");
+  wire::Orders orders = move("m", wire::SOURCE);
+  orders.mutable_migrate(0)->mutable_spec()->set_mode(wire::HYBRID);
+  host->obey(orders);
+  EXPECT_FALSE(guest->outbound());
+  const wire::Report report = host->report();
+  ASSERT_EQ(report.outcomes_size(), 1);
+  EXPECT_THAT(report.outcomes(0).reason(), testing::HasSubstr("no room for a log"));
+
+  orders = move("n", wire::SOURCE);
+  orders.mutable_migrate(0)->mutable_spec()->set_mode(wire::POSTCOPY);
+  host->obey(orders);
+  EXPECT_TRUE(guest->outbound());
+}
+
 TEST_F(HostMigrations, ASourceWaitsForAsLongAsItIsToldTo) {
   create("vm");
   wire::Orders orders = move("m", wire::SOURCE);
