@@ -626,6 +626,11 @@ The form `late_list` of `test_it_arrives_byte_for_byte` slowed QEMU's log, and i
 ## The modes of moves between stock hosts
 `./dev stock` demanded post-copy for a guest with `svm`, and for a later move between hosts that are not qualified, or left that move out.
 Those moves now [go by QEMU's dirty log](logged-moves.md), so it demands hybrid mode, and makes every move on both releases. Its cuts and its checks of the guest are the same. This has had no independent check yet.
+## Four checks of VMs that can't move in hybrid mode
+`test_hybrid_mode_is_refused_where_writes_cannot_be_tracked`, `test_on_an_old_kernel_a_move_that_names_no_mode_is_pure_postcopy_and_says_why`, `vm_that_can_run_vms_goes_by_hybrid` and `plan_forecasts_a_mode_that_a_vm_cannot_get` each need a VM whose writes nothing can track.
+Where the installed QEMU is 10, their VMs had come to have [QEMU's dirty log](logged-moves.md). Each VM now has two vCPUs on two NUMA nodes, which no emulator's log serves. No assertion or limit changed. This has had no independent check yet.
+## A snapshot between the pin and the lock
+`snapshot_between_pin_and_lock` was expected to fail for a snapshot that took effect and yet failed. That check is now its case `answer`, as it was. The case with no argument demands that the definition's file names the overlay. This has had no independent check yet.
 ## A prepared move and an old store
 `AParkedMoveThatWasCalledAbortedIsNotLetGoFromAnOldStore` demanded that a new leader aborts every prepared move, since the last might have called it aborted. It now demands that of a move that 0.4 planned.
 For the others, `prepared_moves_test.cc` gives the move up, loses that write, and demands that it never completes if it was shown as aborted. This has had no independent check yet.

@@ -7,16 +7,14 @@ import json
 
 from fleet import until
 from libvirt_rig import run
-from small_vms import Rack
+from small_vms import Rack, cpu_with_no_log
 
 from tests.lab.linux.domain import domain_xml
-
-NESTS = "<cpu mode='custom' check='none'><model>qemu64</model><feature policy='require' name='svm'/></cpu>"
 
 
 def check():
     a, b = (rack := Rack(flags={"default-mode": "hybrid"})).all
-    rack.launch(domain_xml("web", 256, 1, more=NESTS), a)
+    rack.launch(domain_xml("web", 256, 2, more=cpu_with_no_log(256)), a)
     knows_its_cpu = lambda: "svm" in json.dumps(rack.get("vms/web"))
     until(knows_its_cpu, "its host to report its CPU", 60)
     said = rack.ferry("inventory --host-link-mbit 1000 --patch-s 60 --window-hours 48")

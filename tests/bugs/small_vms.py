@@ -23,6 +23,13 @@ UEFI = (
 )
 
 
+def cpu_with_no_log(mib, svm="require"):
+    """For two vCPUs. They are on two NUMA nodes, so no emulator's dirty log serves the VM."""
+    cells = "".join(f"<cell id='{n}' cpus='{n}' memory='{mib // 2}' unit='MiB'/>" for n in (0, 1))
+    model = f"<model>qemu64</model><feature policy='{svm}' name='svm'/>"
+    return f"<cpu mode='custom' check='none'>{model}<numa>{cells}</numa></cpu>"
+
+
 def one_line(text):
     return " ".join(str(text).split())
 

@@ -7,7 +7,7 @@ import json
 
 from enrolled_rig import CONTROL
 from libvirt_rig import run
-from small_vms import Rack, new_disk
+from small_vms import Rack, cpu_with_no_log, new_disk
 from vm_scenes import say
 
 from tests.lab.linux.domain import domain_xml
@@ -16,9 +16,8 @@ from tests.lab.linux.domain import domain_xml
 def check():
     rack = Rack(flags={"default-mode": None})
     a, b = rack.all
-    policy = "disable" if CONTROL else "require"
-    cpu = f"<cpu mode='custom' check='none'><model>qemu64</model><feature policy='{policy}' name='svm'/></cpu>"
-    rack.launch(domain_xml("web", 32, 1, disk=new_disk("web"), more=cpu), a)
+    cpu = cpu_with_no_log(32, svm="disable" if CONTROL else "require")
+    rack.launch(domain_xml("web", 32, 2, disk=new_disk("web"), more=cpu), a)
     ask = {
         "execute": "qom-get",
         "arguments": {"path": "/machine/unattached/device[0]", "property": "svm"},

@@ -21,12 +21,13 @@ from tests.integration.rigs.cli_fleet import answer
 from tests.integration.rigs.programs import ferry
 from tests.integration.rigs.real_vms import meddling
 from tests.integration.rigs.small_fleet import OPERATIONS
+from tests.integration.test_large_vms import nodes
 
 pytestmark = pytest.mark.parallel
 WEB = Guest("web", "r0h0", Group(kind="linux", memory_mib=192), seed=1)
 
 
-def with_a_real_vm(check, hold_points=(), without_bridge=(), prepare=lambda fleet: None):
+def with_a_real_vm(check, hold_points=(), without_bridge=(), prepare=lambda fleet: None, numa=""):
     """Calls `check(fleet, press)`, where `press(port)` presses one of the VM's buttons."""
 
     def start_and_check():
@@ -37,7 +38,10 @@ def with_a_real_vm(check, hold_points=(), without_bridge=(), prepare=lambda flee
         prepare(fleet)
         fleet.start()
         os.environ["FERRY_CONFIG"] = str(credentials.CLI_CONFIG)
-        (path := sandbox.ROOT / "web.xml").write_text(fleet.tenants.domain_of(WEB))
+        xml = fleet.tenants.domain_of(WEB)
+        if numa:
+            xml = xml.replace("<vcpu>1</vcpu>", f"<vcpu>2</vcpu>{numa}")
+        (path := sandbox.ROOT / "web.xml").write_text(xml)
         ferry("vm", "create", "web", "--host", "r0h0", "--domain", path)
         until(lambda: image.READY in console_of("web"), "Linux to boot")
         check(fleet, lambda port: connect(fleet.tenants.address_of(WEB), port).close())
@@ -210,6 +214,8 @@ def test_an_enrolled_domain_keeps_its_drives_boot_order_and_identity():
 
 
 def test_on_an_old_kernel_a_move_that_names_no_mode_is_pure_postcopy_and_says_why():
+    """No emulator's dirty log serves a VM with two NUMA nodes."""
+
     def prepare(fleet):
         fleet.controllers["c0"].flags["default-mode"] = None
         fleet.hosts["r0h0"].flags |= meddling("old_kernel")
@@ -222,4 +228,4 @@ def test_on_an_old_kernel_a_move_that_names_no_mode_is_pure_postcopy_and_says_wh
             story = " ".join(ferry("migration", "explain", move["id"]).stdout.split())
             assert ("can't see every write" in story and "6.7" in story) == (mode == "postcopy")
 
-    with_a_real_vm(check, prepare=prepare)
+    with_a_real_vm(check, prepare=prepare, numa=nodes(96, 96))

@@ -18,6 +18,7 @@ from tests.integration.rigs.real_vms import (
     meddling,
     with_linux,
 )
+from tests.integration.test_large_vms import nodes, regions
 
 A, B = "r0h0", "r0h1"
 
@@ -193,9 +194,10 @@ def test_a_vm_that_qemu_will_not_save_never_stops():
 
 @with_linux
 def test_hybrid_mode_is_refused_where_writes_cannot_be_tracked():
+    """No emulator's dirty log serves a VM with two NUMA nodes."""
     bed = LinuxAgents(flags={A: meddling("old_kernel")})
     assert "Linux 6.7" in bed.hypervisor(bed.a)["no_hybrid"]
-    vm = bed.boot_busy()
+    vm = bed.boot_busy(more=nodes(96, 96), regions=regions(96, 96))
     bed.move(vm, mode="HYBRID").aborts("Linux 6.7")
     bed.move(vm).completes()
 
