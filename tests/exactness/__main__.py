@@ -13,12 +13,14 @@ def main():
     parser.add_argument("host", choices=hosts.BY_NAME)
     parser.add_argument("--rounds", type=int, default=100)
     parser.add_argument("--leave-out", choices=["nothing", "pass", "last"], default="nothing")
+    parser.add_argument("--started", action="store_true", help="give it RAM as Ferry's VMs have")
     options = parser.parse_args()
     image.build()
     newer_qemu.fetch()
 
     def check():
-        (verdict,) = hosts.BY_NAME[options.host]([(options.rounds, options.leave_out)])
+        checks = [(options.rounds, options.leave_out)]
+        (verdict,) = hosts.BY_NAME[options.host](checks, options.started)
         print(verdict.line, flush=True)
         return verdict.wrong_copies
 

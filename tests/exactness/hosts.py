@@ -1,6 +1,7 @@
 """The QEMUs whose log is checked. Each function runs in a sandbox, and boots the lab's Linux once.
 
-It takes (rounds, what to leave out) for each check, and gives each check's Verdict.
+It takes (rounds, what to leave out) for each check, and gives each check's Verdict. With
+`is_started` the VM's RAM is a shared file, as for a VM that Ferry started or moved.
 """
 
 import contextlib
@@ -45,13 +46,19 @@ def _running(*command):
             process.kill()
 
 
-def _emulated(checks, size, *flags):
+def _memory(size, file=None):
+    backend = f"memory-backend-file,id=pc.ram,size={size},mem-path={file},share=on"
+    return f"-m {size}" + (f" -object {backend} -M memory-backend=pc.ram" if file else "")
+
+
+def _emulated(checks, is_started, size, *flags):
     linux, folder = image.build(), sandbox.ROOT
     (disk := folder / "disk").write_bytes(os.urandom(32 << 20))
     (console := folder / "console").touch()
     system.run("ip", "link", "set", "lo", "up")
+    memory = _memory(size, folder / "image" if is_started else None)
     with _running(
-        *f"{_QEMU} -M q35 -accel tcg -smp 2 -m {size} -nodefaults -display none".split(),
+        *f"{_QEMU} -M q35 -accel tcg -smp 2 {memory} -nodefaults -display none".split(),
         *("-serial", f"file:{console}", "-qmp", f"unix:{folder}/qmp,server=on,wait=off"),
         *("-drive", f"file={disk},format=raw,if=virtio"),
         *("-netdev", "user,id=n,restrict=on,hostfwd=tcp:127.0.0.1:6379-:6379"),
@@ -70,14 +77,14 @@ def _emulated(checks, size, *flags):
     return _verdicts(checks, said, console.read_text(errors="replace"))
 
 
-def qemu_10(checks):
+def qemu_10(checks, is_started=False):
     newer_qemu.mount()
-    return _emulated(checks, "256M")
+    return _emulated(checks, is_started, "256M")
 
 
-def ballast(checks):
+def ballast(checks, is_started=False):
     """QEMU 7.2's emulator loses writes only if its RAM is a multiple of 256 KiB."""
-    return _emulated(checks, f"{256 * 1024 + 8}K", "--force-ballast")
+    return _emulated(checks, is_started, f"{256 * 1024 + 8}K", "--force-ballast")
 
 
 def _copy_with_libraries(program, tree):
@@ -87,7 +94,7 @@ def _copy_with_libraries(program, tree):
         shutil.copy(library, copy)
 
 
-def kvm(checks):
+def kvm(checks, is_started=False):
     """This machine's QEMU under KVM and vhost-net, on a host that QEMU 10 emulates."""
     linux, tree = image.build(), sandbox.ROOT / "tree"
     debian = max(linux.parent.glob("debian-*"), key=os.path.getmtime)
@@ -104,6 +111,7 @@ def kvm(checks):
             shutil.copy(module, tree / f"modules/{number:02}-{module.name}")
     (tree / "checks").write_text("".join(f"{rounds} {left_out}\n" for rounds, left_out in checks))
     (tree / "arguments").write_text(f"{_KERNEL_ARGUMENTS} loads=disk")
+    (tree / "memory").write_text(_memory("192M", "/tmp/image" if is_started else None))
     shutil.copy(Path(__file__).with_name("kvm_host.sh"), tree / "init")
     initrd = sandbox.ROOT / "initrd"
     pack = f"find . | bin/busybox cpio -o -H newc >{initrd}"

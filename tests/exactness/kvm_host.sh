@@ -9,7 +9,8 @@ for module in /modules/*; do insmod "$module"; done
 ip link set lo up
 head -c 16777216 /dev/zero >/tmp/disk
 
-qemu-system-x86_64 -L /boot -M q35 -accel kvm -cpu host -m 192 -nodefaults -display none \
+# shellcheck disable=SC2046 # that file has several words
+qemu-system-x86_64 -L /boot -M q35 -accel kvm -cpu host $(cat /memory) -nodefaults -display none \
   -serial file:/tmp/console -qmp unix:/tmp/qmp,server=on,wait=off \
   -drive file=/tmp/disk,format=raw,if=virtio \
   -netdev tap,id=n,ifname=tap0,script=no,vhost=on -device virtio-net-pci,netdev=n,romfile= \
