@@ -49,6 +49,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (773)
+## Fixed (774)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -295,6 +296,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [waiting-moves-keep-a-split-guest-from-its-forwarder](forwarding-waiting-moves-keep-a-split-guest-from-its-forwarder.md) | pre-copies took all of a third host's places |
 | [full-destination-strands-a-guest](full-destination-strands-a-guest.md) | a guest on small pages was handed over to a full host, and the operator was told to mend the network |
 | [fuzz-negative-bytes](fuzz-negative-bytes.md) | a stored job with a negative count of bytes was cast to an unsigned number |
+| [going-back-gives-stale-pages](going-back-gives-stale-pages.md) | a downgrade in a first move's handover corrupted the VM |
 | [guest-hang-before-the-first-run](guest-hang-before-the-first-run.md) | a move whose guest hung between its Load and its Run stood at 99%, and did not say why |
 | [guest-old-process-outlives-an-evacuation](guest-old-process-outlives-an-evacuation.md) | an evacuation completed before its last guest's old process had ended |
 | [guest-opens-for-nothing](guest-opens-for-nothing.md) | an escaped model guest could still empty another guest's image, and change its agent's files' modes |
@@ -535,6 +537,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |
 | [libvirt-refusal-resets-the-monitor](libvirt-refusal-resets-the-monitor.md) | a refused `virsh start` could say "Invalid file descriptor" instead of Ferry's reason |
 | [libvirt-refused-start-is-called-a-loss](libvirt-refused-start-is-called-a-loss.md) | an enrolled domain whose start was refused was shown as lost |
+| [libvirt-repeated-disk-error-looks-like-a-suspension](libvirt-repeated-disk-error-looks-like-a-suspension.md) | under QEMU 10 a VM stayed stopped after its storage had room again |
 | [libvirt-resized-vm-restarts-outside-ferry](libvirt-resized-vm-restarts-outside-ferry.md) | a resized VM with a snapshot runs outside Ferry after a quick destroy and start |
 | [libvirt-resized-while-suspended](libvirt-resized-while-suspended.md) | a suspended VM could never move once its disk was grown, for a false reason |
 | [libvirt-resume-loses-writes](libvirt-resume-loses-writes.md) | `virsh resume` on a move's waiting copy made the moved VM lose disk writes |

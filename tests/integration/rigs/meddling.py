@@ -22,6 +22,7 @@ def meddling_programs(folder, guest_program, how):
     late_load    a Load waits, once it has made the file `folder/loading`, until that is removed
     bad_state    the state that is loaded names a device that the VM does not have
     old_kernel   the kernel refuses to track writes, as before Linux 6.7
+    tapped       the same, and its commands to QEMU wait for the test: see monitor_tap.py
     """
     folder.mkdir()
     (folder / "ferry-guest").symlink_to(guest_program)
@@ -32,15 +33,30 @@ def meddling_programs(folder, guest_program, how):
     return {"guest-program": folder / "ferry-guest"}
 
 
-def _refuse_userfaultfd_features():
+def _filter(action, call, argument, value):
+    """For each such system call whose argument has that value. Returns the filter's listener."""
     seccomp = ctypes.CDLL("libseccomp.so.2")
     seccomp.seccomp_init.restype = ctypes.c_void_p
-    allow, einval, ioctl, equal, uffdio_api = 0x7FFF0000, 0x50016, 16, 4, 0xC018AA3F
+    allow, equal = 0x7FFF0000, 4
     rules = ctypes.c_void_p(seccomp.seccomp_init(allow))
-    seccomp.seccomp_rule_add_array(
-        rules, einval, ioctl, 1, struct.pack("IIQQ", 1, equal, uffdio_api, 0)
-    )
+    comparison = struct.pack("IIQQ", argument, equal, value, 0)
+    seccomp.seccomp_rule_add_array(rules, action, call, 1, comparison)
     assert seccomp.seccomp_load(rules) == 0
+    return seccomp.seccomp_notify_fd(rules)
+
+
+def _refuse_userfaultfd_features():
+    einval, ioctl, uffdio_api = 0x50016, 16, 0xC018AA3F
+    _filter(einval, ioctl, 1, uffdio_api)
+
+
+def _give_sends_to(path):
+    notify, sendmsg = 0x7FC00000, 46
+    listener = _filter(notify, sendmsg, 2, socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT)
+    with socket.socket(socket.AF_UNIX) as tap:
+        tap.connect(path)
+        socket.send_fds(tap, [b"."], [listener])
+    os.close(listener)
 
 
 def _relay(agent, inner_path, how, folder, told_to_run):
@@ -86,7 +102,9 @@ def _stand_between(how, folder):
 
 if __name__ == "__main__":
     how, folder, *command = sys.argv[1:]
-    if how == "old_kernel":
+    if how == "tapped" and "--vm" in command:
+        _give_sends_to(f"{folder}/tap")
+    if how in ("old_kernel", "tapped"):
         _refuse_userfaultfd_features()
     elif "--incoming" in command:
         _stand_between(how, Path(folder))

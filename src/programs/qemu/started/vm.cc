@@ -211,7 +211,7 @@ Result<> Vm::resume() {
   // QEMU now repeats the request that failed. If we answered at once, the agent would hear that the
   // VM runs, though it stops again a moment later, and would never report it.
   std::this_thread::sleep_for(kTimeToFailAgain);
-  if (const Result<> read = qmp_.read_events(); !read) return read;
+  if (const Result<> read = follow_events(); !read) return read;
   return disk_error_.empty() ? Result<>() : fail("a disk fails: " + disk_error_);
 }
 

@@ -124,6 +124,7 @@ class Vm final : public Driver {
   // vm_watch.cc
   void forget_run();
   void on_event(const Json& event);
+  Result<> follow_events();
   Result<Duration> conclude();
   void ping();
 
@@ -156,7 +157,8 @@ class Vm final : public Driver {
   std::string shutdown_cause_;  // as QEMU gave it
   std::vector<pid_t> libvirts_pids_;
   std::optional<Result<std::string>> ending_;  // from judge()
-  std::string disk_error_;                     // why QEMU last stopped the VM by itself
+  std::string disk_error_;                     // why QEMU has stopped the VM by itself
+  std::string latest_disk_error_;              // stays when the VM runs again
   enum class TakenBack { kNone, kSome, kAll } taken_back_{};  // of its disks, since it was saved
   // It has not run since a migration that was not ours, such as a dump or an enrolment.
   bool may_lack_disks_ = false;

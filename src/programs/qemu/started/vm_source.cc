@@ -14,6 +14,8 @@ namespace ferry::qemu {
 std::string Vm::find_blocker() {
   const std::string state = text_at(qmp_.call("query-status").value_or(nullptr), "/status");
   if (state == "running") may_lack_disks_ = false;
+  // QEMU 10 may tell of an error after the VM has overcome it.
+  if (state == "running" && is_qemu_10_) disk_error_.clear();
   // A dump replaces the state that tells of a crash.
   const bool is_dumped = state == "finish-migrate" || state == "postmigrate";
   const bool crashed = has_panicked_ || state == "guest-panicked" || state == "watchdog" ||
@@ -173,7 +175,13 @@ Result<> Vm::save_by_migration(const Description& description, const Fd& state) 
 
 Result<> Vm::save_by_log(const Description& description, const Fd& state) {
   const Result<std::string> stream = logged_->finish(description.live);
-  return stream ? write_stream(state, *stream) : fail(stream.error());
+  if (stream) return write_stream(state, *stream);
+  // QEMU 10 completes the log of a VM that panics. To run it would hide that crash, so it gets only
+  // its disks back.
+  if (has_panicked_ && is_qemu_10_ && qmp_.order("blockdev-set-active", {{"active", true}})) {
+    change_status([](Status& status) { status.set_suspended(true); });
+  }
+  return fail(stream.error());
 }
 
 Result<> Vm::save(const Description& description, bool by_log) {

@@ -46,7 +46,7 @@ void Vm::on_event(const Json& event) {
     record_.on_suspended(time);
     change_status([&](Status& status) { status.set_suspended(!is_shutting_down()); });
   } else if (name == "BLOCK_IO_ERROR" && text_at(event, "/data/action") == "stop") {
-    disk_error_ = text_at(event, "/data/reason");
+    latest_disk_error_ = disk_error_ = text_at(event, "/data/reason");
   } else if (name == "SUSPEND") {
     ++resets_;  // waking resets most of the machine
     change_status([](Status& status) { status.set_asleep(true); });
@@ -59,8 +59,9 @@ void Vm::on_event(const Json& event) {
   } else if (name == "GUEST_PANICKED") {
     has_panicked_ = text_at(event, "/data/action") != "run";
   } else if (name == "WATCHDOG") {
-    // The save replaces the state that tells of this, so it is carried as a panic is.
-    has_panicked_ |= is_saving(state_) && text_at(event, "/data/action") == "pause";
+    // A save or a log replaces the state that tells of this, so it is carried as a panic is.
+    const bool may_be_replaced = is_saving(state_) || (logged_ && logged_->tracking().is_on());
+    has_panicked_ |= may_be_replaced && text_at(event, "/data/action") == "pause";
   } else if (name == preload::kLibvirtEvent) {
     libvirts_pids_.push_back(static_cast<pid_t>(number_at(event, "/data/pid")));
   } else if (name == "SHUTDOWN") {
@@ -77,6 +78,18 @@ void Vm::on_event(const Json& event) {
   }
 }
 
+// QEMU 10 tells of a disk's errors only once a second. So a stop for one may come with no reason,
+// like a suspension, and only QEMU's state tells them apart.
+Result<> Vm::follow_events() {
+  if (Result<> read = qmp_.read_events(); !read) return read;
+  if (latest_disk_error_.empty() || state_ != State::kRunning || !status().suspended()) return {};
+  if (text_at(qmp_.call("query-status").value_or(nullptr), "/status") != "io-error") return {};
+  disk_error_ = latest_disk_error_;
+  apply(Event::kPaused);
+  change_status([](Status& status) { status.set_suspended(false); });
+  return {};
+}
+
 // For a VM that begins anew.
 void Vm::forget_run() {
   change_status([](Status& status) { status.set_asleep(false); });
@@ -88,7 +101,7 @@ void Vm::forget_run() {
 
 Result<Duration> Vm::tend() {
   if (state_ == State::kShutDown) return fail("the VM has shut down");
-  if (!qmp_.read_events()) return conclude();
+  if (!follow_events()) return conclude();
   if (is_handed_over(state_) && is_asked_to_end(qemu_.pid()) && withdraw_from_move()) {
     // As by `virsh destroy`. QEMU still reads none of libvirt's commands, so it can only end.
     qemu_.thaw();
