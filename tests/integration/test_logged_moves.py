@@ -114,7 +114,8 @@ def await_its_log(vm):
 def test_it_leaves_a_host_with_an_old_kernel_byte_for_byte(keys):
     flags = {"r0h0": meddling("old_kernel"), "r0h1": meddling("never_run")}
     bed = agents_with_qemu_10(link_mbit=1000, hosts_per_rack=2, flags=flags)
-    assert bed.hypervisor(bed.a)["no_hybrid"] and bed.hypervisor(bed.a)["has_dirty_log"]
+    host = bed.hypervisor(bed.a)
+    assert host["no_hybrid"] and "QEMU's dirty log" in host["offers"]
     vm = await_its_log(bed.boot_busy())
     moves = []
     assert_same_images(bed, vm, lambda: moves.append(bed.move(vm, **keys)) or moves[0])

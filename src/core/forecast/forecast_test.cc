@@ -169,7 +169,7 @@ TEST(Forecast, GivesASecondMoveHybridModeOnHostsThatHaveQemusLog) {
   };
   const std::string unqualified = "no_hybrid: 'it is not qualified'";
   EXPECT_GT(split_s(unqualified), split_s(""));
-  EXPECT_EQ(split_s(unqualified + " has_dirty_log: true"), split_s(""));
+  EXPECT_EQ(split_s(unqualified + R"( offers: "QEMU's dirty log")"), split_s(""));
 }
 
 TEST(Forecast, CountsOnNoRoomInAClosedHost) {

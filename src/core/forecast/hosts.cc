@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "core/fleet/model/rules.h"
+#include "wire/dirty_log.h"
 #include "wire/nesting.h"
 #include "wire/receipt.h"
 
@@ -47,7 +48,7 @@ api::Rules with_notices_run_for(Duration time, api::Rules rules) {
 // process.
 std::optional<std::string> after_move(const std::optional<std::string>& no_hybrid,
                                       const wire::Hypervisor& host) {
-  if (host.has_dirty_log()) return "";
+  if (std::ranges::count(host.offers(), wire::kDirtyLog) > 0) return "";
   if (no_hybrid && no_hybrid->starts_with(wire::kMayRunVms)) return no_hybrid;
   return std::nullopt;
 }

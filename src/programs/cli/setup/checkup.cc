@@ -11,6 +11,7 @@
 #include <sys/syscall.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
 #include <optional>
@@ -23,6 +24,7 @@
 #include "io/net/certificates.h"
 #include "programs/cli/child.h"
 #include "programs/cli/text/format.h"
+#include "wire/dirty_log.h"
 #include "wire/frame.h"
 
 namespace ferry::cli {
@@ -174,8 +176,8 @@ Finding check_real_vms(const ConfigFile& agent) {
     if (::if_nametoindex(bridge.c_str()) != 0) continue;
     return {Finding::kWarning, check, detail + ", but a bridge in vm-bridges does not exist"};
   }
-  if (const std::string why = text(*host, "no_hybrid");
-      !why.empty() && !flag(*host, "has_dirty_log")) {
+  const bool has_log = std::ranges::count(texts(*host, "offers"), wire::kDirtyLog) > 0;
+  if (const std::string why = text(*host, "no_hybrid"); !why.empty() && !has_log) {
     return {Finding::kWarning, check, detail + ", in post-copy only: " + why};
   }
   if (!flag(*host, "kvm")) {

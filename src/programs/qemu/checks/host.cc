@@ -20,6 +20,7 @@
 #include "programs/qemu/links/libvirt.h"
 #include "programs/qemu/state/blocks.h"
 #include "programs/qemu/writes/migration_settings.h"
+#include "wire/dirty_log.h"
 #include "wire/machine.h"
 
 namespace ferry::qemu {
@@ -93,8 +94,10 @@ Result<> ask_libvirt(const HostSettings& settings, wire::Hypervisor& host) {
   const auto major = static_cast<int64_t>(version / 1'000'000);
   const auto minor = static_cast<int64_t>(version / 1000 % 1000);
   host.set_qemu_version(fmt::format("{}.{}.{}", major, minor, version % 1000));
-  host.set_has_dirty_log(is_qualified_version(major, minor) &&
-                         why_unusable(best_log_kind(major, host.kvm())).empty());
+  if (is_qualified_version(major, minor) &&
+      why_unusable(best_log_kind(major, host.kvm())).empty()) {
+    host.add_offers(wire::kDirtyLog);
+  }
   return {};
 }
 
