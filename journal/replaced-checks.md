@@ -629,6 +629,9 @@ Those moves now [go by QEMU's dirty log](logged-moves.md), so it demands hybrid 
 ## Four checks of VMs that can't move in hybrid mode
 `test_hybrid_mode_is_refused_where_writes_cannot_be_tracked`, `test_on_an_old_kernel_a_move_that_names_no_mode_is_pure_postcopy_and_says_why`, `vm_that_can_run_vms_goes_by_hybrid` and `plan_forecasts_a_mode_that_a_vm_cannot_get` each need a VM whose writes nothing can track.
 Where the installed QEMU is 10, their VMs had come to have [QEMU's dirty log](logged-moves.md). Each VM now has two vCPUs on two NUMA nodes, which no emulator's log serves. No assertion or limit changed. This has had no independent check yet.
+## A move while the storage is full
+`vm_that_arrives_with_a_disk_error_never_runs` gave `ferry migrate` 30 s to succeed while the storage was still full. If the destination reported the VM as stopped before the job ended, the job rightly waited for a cure, and the scene failed. It did so once, after a split of 1.1 s on a very busy machine.
+The move must now complete within those 30 s, and the job must succeed once there is room. The check of the VM is the same. This has had no independent check yet.
 ## A snapshot between the pin and the lock
 `snapshot_between_pin_and_lock` was expected to fail for a snapshot that took effect and yet failed. That check is now its case `answer`, as it was. The case with no argument demands that the definition's file names the overlay. This has had no independent check yet.
 ## A prepared move and an old store

@@ -41,13 +41,18 @@ def check():
         virsh("resume")
         until(lambda: "no space" in virsh("domblkerror"), "the disk's error", 30)
         if not CONTROL:
-            done = fleet.ferry(f"migrate db --mode {MODE} --timeout 30")
-            assert done.returncode == 0, done.text
+            # Its job rightly waits for a cure, if the leader has heard by then that the VM is stopped.
+            job = fleet.post("jobs", kind="migrate", vm="db", mode=MODE)["id"]
+            states = lambda: [move["state"] for move in fleet.get(f"migrations?job={job}")["items"]]
+            until(lambda: "completed" in states(), "the move", 30)
         (folder / "filler").unlink()
         if not is_stamped(disk, 15):
             qemu = json.loads(virsh("qemu-monitor-command", "query-status"))["return"]["status"]
             said = f"the storage has room, and db stays in QEMU's state {qemu}; Ferry shows it as {db()['state']}"
             return " ".join(f"{said}, and `virsh resume` says: {virsh('resume')}".split())
+        if not CONTROL:
+            done = fleet.ferry(f"job watch {job} --timeout 30")
+            assert done.returncode == 0, done.text
 
 
 run(check)
