@@ -42,11 +42,13 @@ void LinkWidth::add(const Use& use, Duration elapsed, Time now) {
   const std::optional<Reading> last = std::exchange(last_, reading);
   if (!last || moves_ >= limits_.most || now < next_trial_at_) return;
   const Reading best = last->rate > reading.rate ? *last : reading;
-  // Another rule may have let more moves on.
+  // Another rule may have let more moves on. But after a setback they are that trial's, and to
+  // build on those would double the number each time.
   const uint32_t present = std::max<uint32_t>(moves_, std::lround(best.moves));
-  if (present >= limits_.most) return;
+  const uint32_t wider = std::min(2 * (setbacks_ == 0 ? present : moves_), limits_.most);
+  if (present >= wider) return;
   trial_ = {best, present};
-  moves_ = std::min(2 * present, limits_.most);
+  moves_ = wider;
 }
 
 void LinkWidth::judge_trial(const Reading& reading, Time now) {
