@@ -23,6 +23,7 @@ The model understates the changed blocks after 30 s by up to 30%, which would fl
 - **The version moves to the page's last block** only for a guest that writes parts. Every other guest keeps the bytes of 0.4, so that it can still move during an upgrade.
 
 ## What Ferry costs them
+Each scenario has run once in hybrid mode, and every guest's memory was right. The machine had ten times more work than cores, so the figures say little: postgres lost 0.55 s, postgres-spills 1.2 s, redis 1.1 s, memcached 1.0 s and jvm 12 s. All were split.
 The `fitted-*` benchmarks are not yet measured. With the same patterns and rates but whole pages, 3ba5b251 lost 0.05 to 0.08 s for postgres, 0.4 to 0.7 s for memcached, and 8.5 to 8.9 s for jvm, in two runs each on a busy machine.
 The jvm's vCPU must make 410,000 writes a second. Check that it still does with phrases.
 

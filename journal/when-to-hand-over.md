@@ -105,7 +105,16 @@ One run of each case, with the cures above and [the leader's turns](turns-for-wr
 Two other cures were argued and dropped. A price of 100 ms would split guests from k = 0.75 on. To hurry the moves of a host that is called slow would split guests in a brownout.
 
 **One long outage bought eight passes.** In `long-cut`, a guest that outruns its link was copied seven more times after a cut of 60 s, and was then split all the same. The job took 161 s, of the 180 that the scenario allows.
-The rule took that cut for a habit. A first outage now counts as 4 s at most, and the job took 96 s.
+The rule took that cut for a habit. A first outage now counts as 4 s at most, and the job took 96 s, and 120 s in a second run.
+
+**Other tenants' bursts passed for a brownout.** Four flows shared the uplink for 2.5 s in every 3.7, so each pass was slow beside its own best half second. A rate that has come back twice in each of two passes now counts as usual.
+A guest of 96 MiB that outruns its link had one run each:
+
+| agent | lost, s | job, s |
+| --- | --- | --- |
+| 3ba5b251 | 6.1 | 15 |
+| before that change | 4.6 | 50 |
+| after it | 4.5 | 22 |
 
 ## Wrong guesses
 - **That congestion is always worth waiting out.** The simulator's source that is slow for good (seed 1600) made 14 passes on a link that never changed. A hindrance that slows no pass is now awaited only for as long as the split would last. The tables above predate that. Afterwards one run of the brownout lost 0.023 s, and one of the shared uplink 0.027 s.

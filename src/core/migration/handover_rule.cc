@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace ferry::migration {
 namespace {
@@ -55,6 +56,8 @@ void HandoverRule::on_sent(uint64_t pages, Time now) {
   if (window_pages_ >= kLeastWindowPages && now - window_began_at_ >= kWindow) {
     const double rate = static_cast<double>(window_pages_) / to_seconds(now - window_began_at_);
     usual_pages_per_s_ = std::max(usual_pages_per_s_, rate);
+    const bool is_slow = rate < kLeastShareOfUsualRate * usual_pages_per_s_;
+    pass_.recoveries += std::exchange(last_window_was_slow_, is_slow) && !is_slow;
     window_pages_ = 0;
   }
   if (window_pages_ == 0) window_began_at_ = now;
@@ -76,6 +79,7 @@ void HandoverRule::hand_over_by(Time deadline, bool is_urgent) {
 
 void HandoverRule::begin_pass(Verdict why, const Outcome& outcome) {
   if (pass_.awaits_path) awaited_ += pass_time();
+  last_pass_wavered_ = pass_wavered();
   const bool awaits_path = why == Verdict::kAwaitsPath;
   pass_ = {.began_at = link_.now,
            .awaits_path = awaits_path,
@@ -99,7 +103,9 @@ uint64_t HandoverRule::idle_pages() const {
   return saturated<uint64_t>(link_.pages_per_s * to_seconds(pass_.idle));
 }
 
+// A rate that comes and goes in pass after pass, as beside other tenants' bursts, is the usual one.
 bool HandoverRule::pass_was_slow() const {
+  if (pass_wavered() && last_pass_wavered_) return false;
   const Duration busy = pass_time() - pass_.idle;
   return busy >= kWindow && static_cast<double>(pass_.pages) <
                                 kLeastShareOfUsualRate * usual_pages_per_s_ * to_seconds(busy);

@@ -89,6 +89,7 @@ class HandoverRule {
     uint64_t pages = 0;
     Duration idle{};
     Duration congested{};
+    uint32_t recoveries = 0;  // of the usual rate, after a slow window
     bool was_hindered = false;
     bool awaits_path = false;  // it is made for that reason
     bool may_be_cut = false;   // it is a later pass, and not a brief one
@@ -101,6 +102,7 @@ class HandoverRule {
 
   Duration pass_time() const { return link_.now - pass_.began_at.value_or(link_.now); }
   bool pass_was_slow() const;
+  bool pass_wavered() const { return pass_.recoveries >= 2; }
   bool path_is_poor() const;
   bool is_in_a_hurry() const;
   bool is_within_bound(const Outcome& outcome) const;
@@ -116,6 +118,8 @@ class HandoverRule {
   double usual_pages_per_s_ = 0;
   Time window_began_at_;
   uint64_t window_pages_ = 0;
+  bool last_window_was_slow_ = false;
+  bool last_pass_wavered_ = false;
 };
 
 }  // namespace ferry::migration

@@ -12,12 +12,15 @@ constexpr double kUsual = 10'000;  // pages a second
 
 class Rule : public ::testing::Test {
  protected:
-  // Sends a pass at this rate, and judges it by the rest that it leaves.
-  Verdict pass(uint64_t pages, uint64_t rest, double pages_per_s = kUsual) {
+  void send(uint64_t pages, double pages_per_s) {
     for (uint64_t sent = 0; sent < pages; sent += 100) {
       rule.on_sent(100, now);
       now += from_seconds(100 / pages_per_s);
     }
+  }
+  // Sends a pass at this rate, and judges it by the rest that it leaves.
+  Verdict pass(uint64_t pages, uint64_t rest, double pages_per_s = kUsual) {
+    send(pages, pages_per_s);
     rule.observe({.now = now, .pages_per_s = pages_per_s, .pages_within_limit = within_limit});
     const double share_left = static_cast<double>(rest) / static_cast<double>(pages);
     const HandoverRule::Outcome outcome{rest, share_left, kData, recopied};
@@ -75,6 +78,19 @@ TEST_F(Rule, ALinkThatStaysSlowIsAwaitedForTwentyTimesWhatTheRestTakes) {
   const Duration waited = wait_with(5'000, kUsual / 4);
   EXPECT_GE(waited, 40s);
   EXPECT_LE(waited, 46s);
+}
+
+TEST_F(Rule, ARateThatComesAndGoesIsAwaitedOnlyOnce) {
+  const auto pass_beside_bursts = [&] {
+    for (int burst = 0; burst < 3; ++burst) {
+      send(10'000, kUsual / 5);
+      send(10'000, kUsual);
+    }
+    return pass(10'000, 70'000, kUsual / 5);
+  };
+  pass(kData, 70'000);
+  EXPECT_EQ(pass_beside_bursts(), Verdict::kAwaitsPath);
+  EXPECT_EQ(pass_beside_bursts(), Verdict::kHandOver);
 }
 
 TEST_F(Rule, AGuestThatWouldHaveToStayAwaitsItsPathUpToTheBound) {
