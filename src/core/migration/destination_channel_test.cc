@@ -325,7 +325,11 @@ TEST(OutOfTurn, NoMessageFailsACheckAtAnyStepOfAMove) {
     if (!pair.packets.empty()) pair.deliver();
     testing::Packet packet{{Epoch(pair.destination_record.epoch), way % 2 == 0 ? 0U : 1U},
                            way < 2 ? wire::SOURCE : wire::DESTINATION};
-    packet.message.GetReflection()->MutableMessage(&packet.message, kinds->field(kind));
+    if (kinds->field(kind)->number() == wire::LaneMessage::kDiskRoundFieldNumber) {
+      packet.message.set_disk_round(0);
+    } else {
+      packet.message.GetReflection()->MutableMessage(&packet.message, kinds->field(kind));
+    }
     pair.receive(packet.lane, packet.to, packet.encode());
     pair.wait(50ms);
     return true;
