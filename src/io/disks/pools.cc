@@ -1,11 +1,14 @@
 #include "io/disks/pools.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdio>
+#include <utility>
 #include <vector>
 
 #include "base/files.h"
@@ -18,6 +21,9 @@ using Mark = wire::DiskMark;
 
 constexpr const char* kOwnerFile = "owner";
 constexpr const char* kMarkFile = "mark";
+// The next mark is written over this file, and the two then change places. So a mark needs no room,
+// and a guest can leave a pool that is full.
+constexpr const char* kSpareFile = "spare";
 
 // No name has an '@'.
 std::string name_of(const Mark& mark) {
@@ -37,6 +43,34 @@ int64_t allocated_bytes(const fs::path& folder, const Mark& mark) {
     }
   }
   return bytes;
+}
+
+Result<> write_spare(const fs::path& folder, const Mark& mark) {
+  const fs::path path = folder / kSpareFile;
+  const std::string text = mark.SerializeAsString();
+  const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!file || std::cmp_not_equal(::pwrite(file.get(), text.data(), text.size(), 0), text.size()) ||
+      ::ftruncate(file.get(), static_cast<off_t>(text.size())) != 0 || ::fsync(file.get()) != 0) {
+    return fail_with_errno("can't write " + path.string());
+  }
+  return {};
+}
+
+// A new copy has no mark to exchange, and some file systems can't.
+Result<> put_spare_in_place(const fs::path& folder) {
+  const fs::path spare = folder / kSpareFile;
+  const fs::path mark = folder / kMarkFile;
+  if (::renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, mark.c_str(), RENAME_EXCHANGE) != 0) {
+    return rename_durably(spare, mark);
+  }
+  return sync_to_disk({folder});
+}
+
+// If it has no mark, and so no disks either.
+void remove_unmarked(const fs::path& folder) {
+  if (::access((folder / kMarkFile).c_str(), F_OK) == 0 || errno != ENOENT) return;
+  ::unlink((folder / kSpareFile).c_str());
+  ::rmdir(folder.c_str());
 }
 
 Result<std::vector<fs::path>> list(const fs::path& folder) {
@@ -83,37 +117,44 @@ Result<fs::path> Pools::folder_of(const std::string& pool) const {
 }
 
 // The pool's folder is never made, since its storage may have yet to be mounted.
-Result<> Pools::check_owner(const fs::path& pool) const {
-  const std::string ours = owner_.value + "\n";
-  if (::access(pool.c_str(), W_OK) != 0) return fail_with_errno(pool.string());
+Result<> Pools::check_owner(const std::string& name, const fs::path& pool) const {
+  const std::string ours = fmt::format("{} {}\n", owner_.value, name);
+  if (::access(pool.c_str(), F_OK) != 0) return fail_with_errno(pool.string());
   const auto owner = read_file_if_present(pool / kOwnerFile);
   if (!owner) return fail(owner.error());
   if (!owner->has_value()) return write_file_durably(pool / kOwnerFile, ours, Readers::kEveryone);
   if (**owner == ours) return {};
-  return fail(pool.string() + " belongs to another host, so it is not local storage");
+  return fail(pool.string() + " belongs to another host or pool, as its file 'owner' says");
 }
 
-// A folder without a mark is not ours. One whose mark can't be read may hide a doubt.
+// A folder without a mark is not ours. One whose mark is damaged is left alone, and keeps no other
+// guest from leaving. New folders come with storage that is mounted late.
 Result<> Pools::read_marks(const std::string& name, const fs::path& pool) {
   const Result<std::vector<fs::path>> folders = list(pool);
   if (!folders) return fail(folders.error());
+  const Marks known = marks_in(pool);
   Marks found;
+  Result<> sound;
   for (const fs::path& folder : *folders) {
-    if (std::ranges::count(folder.filename().string(), '@') != 2) continue;
+    if (std::ranges::count(folder.filename().string(), '@') != 2 || known.contains(folder))
+      continue;
     const auto text = read_file_if_present(folder / kMarkFile);
-    if (!text) return fail(text.error());
-    if (!text->has_value()) continue;
-    Mark& mark = found[folder];
-    if (!mark.ParseFromString(**text) || !wire::check_disks(mark.disks())) {
-      return fail((folder / kMarkFile).string() + " is damaged");
+    if (text && !text->has_value()) continue;
+    Mark mark;
+    if (!text) {
+      sound = fail(text.error());
+    } else if (!mark.ParseFromString(**text) || !wire::check_disks(mark.disks())) {
+      sound = fail((folder / kMarkFile).string() + " is damaged");
+    } else if (name_of(mark) == folder.filename().string()) {  // or it is somebody's backup
+      found.emplace(folder, std::move(mark));
     }
-    // Somebody's copy of a folder.
-    if (name_of(mark) != folder.filename().string()) found.erase(folder);
   }
   const MutexLock lock(mutex_);
+  // The last agent may have died before it had synced one.
+  for (const auto& [folder, mark] : found) unsure_.insert(folder);
   marks_.merge(found);
   pools_.at(name).is_read = true;
-  return {};
+  return sound;
 }
 
 Pools::Marks Pools::marks_in(const fs::path& pool) const {
@@ -151,16 +192,20 @@ void Pools::refresh(Duration unix_now) {
   lock.unlock();
   const auto due_at_s = static_cast<uint64_t>(std::max(unix_now - kGracePeriod, 0ns) / 1s);
   for (const auto& [name, pool] : pools) {
-    Result<> sound = check_owner(pool.folder);
-    if (sound && !pool.is_read) sound = read_marks(name, pool.folder);
-    for (const auto& [folder, mark] : sound ? marks_in(pool.folder) : Marks()) {
+    Result<> sound = check_owner(name, pool.folder);
+    const Marks marks = sound ? marks_in(pool.folder) : Marks();
+    for (const auto& [folder, mark] : marks) {
       const bool is_removed = ::access(folder.c_str(), F_OK) != 0 && errno == ENOENT;
       const bool is_due = mark.state() == Mark::SET_ASIDE && mark.set_aside_at_s() <= due_at_s;
       if (sound && (is_removed || is_due)) sound = erase(folder);
     }
+    if (sound) sound = read_marks(name, pool.folder);
+    if (sound && ::access(pool.folder.c_str(), W_OK) != 0) {
+      sound = fail_with_errno(pool.folder.string());
+    }
     if (sound) {
-      if (const Result<int64_t> free = measure(name, pool.folder); !free)
-        sound = fail(free.error());
+      const Result<int64_t> free = measure(name, pool.folder);
+      if (!free) sound = fail(free.error());
     }
     const MutexLock relock(mutex_);
     pools_.at(name).trouble = sound ? "" : sound.error();
@@ -179,6 +224,7 @@ Result<> Pools::erase(const fs::path& folder) {
   if (error) return fail("can't delete " + folder.string() + ": " + error.message());
   const MutexLock lock(mutex_);
   marks_.erase(folder);
+  unsure_.erase(folder);
   return {};
 }
 
@@ -212,7 +258,8 @@ Result<> Pools::make_room(const wire::LocalDisks& disks, const fs::path& pool) {
 Result<DiskFiles> Pools::create(const Mark& mark) {
   const Result<fs::path> pool = folder_of(mark.disks().pool());
   if (!pool) return fail(pool.error());
-  if (const Result<> ours = check_owner(*pool); !ours) return fail(ours.error());
+  const Result<> ours = check_owner(mark.disks().pool(), *pool);
+  if (!ours) return fail(ours.error());
   const fs::path folder = *pool / name_of(mark);
   const Marks marks = marks_in(*pool);
   if (const auto found = marks.find(folder); found != marks.end()) {
@@ -228,11 +275,19 @@ Result<DiskFiles> Pools::create(const Mark& mark) {
   }
 
   Result<> made = make_room(mark.disks(), *pool);
-  ::rmdir(folder.c_str());  // if an agent died before it could mark it
-  if (made && ::mkdir(folder.c_str(), 0700) != 0) {
-    made = fail_with_errno("can't make " + folder.string());
+  if (!made) return fail(made.error());
+  remove_unmarked(folder);  // if an agent died before it could mark it
+  if (::mkdir(folder.c_str(), 0700) != 0) return fail_with_errno("can't make " + folder.string());
+  // Before the mark is known, since from then on the other thread may change it.
+  made = write_spare(folder, mark);
+  if (made) made = put_spare_in_place(folder);
+  if (made) made = write_spare(folder, mark);
+  if (made) {
+    const MutexLock lock(mutex_);
+    marks_[folder] = mark;
+  } else {
+    remove_unmarked(folder);
   }
-  if (made) made = save(folder, mark);
   if (made) made = sync_to_disk({*pool});
   if (!made) return fail(made.error());
   std::ignore = measure(mark.disks().pool(), *pool);  // or the next refresh tells of the trouble
@@ -255,17 +310,31 @@ Result<DiskFiles> Pools::read(const std::string& vm, uint64_t generation) const 
   return DiskFiles::open(copy->first, copy->second.disks(), DiskFiles::Use::kRead);
 }
 
+// A destination whose storage has failed can still refuse its guest, if the mark never changed.
 Result<> Pools::save(const fs::path& folder, const Mark& mark) {
-  // Writing the mark would make the folder again, and so vouch for disks that are gone.
-  if (::access(folder.c_str(), F_OK) != 0) return fail_with_errno(folder.string());
-  Result<> saved =
-      write_file_durably(folder / kMarkFile, mark.SerializeAsString(), Readers::kOwner);
-  const MutexLock lock(mutex_);
-  if (saved) marks_[folder] = mark;
+  MutexLock lock(mutex_);
+  const auto found = marks_.find(folder);
+  const bool is_sure = !unsure_.contains(folder);
+  if (is_sure && found != marks_.end() &&
+      found->second.SerializeAsString() == mark.SerializeAsString()) {
+    return {};
+  }
+  lock.unlock();
+  // Otherwise the storage may still take the spare for the mark.
+  Result<> saved = is_sure ? Result<>() : sync_to_disk({folder});
+  if (saved) saved = write_spare(folder, mark);
+  if (!saved) return saved;
+  saved = put_spare_in_place(folder);
+  lock.lock();
+  if (saved) {
+    marks_[folder] = mark;
+    unsure_.erase(folder);
+  } else {
+    unsure_.insert(folder);
+  }
   return saved;
 }
 
-// It is written even if it seems to be there, since a change that failed may have been saved.
 Result<> Pools::set_mark(const Mark& next) {
   if (next.state() == Mark::LEAVING) {
     const auto copy = find_true_copy(next.vm(), next.generation());

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/ids.h"
@@ -15,7 +16,7 @@ namespace ferry::disks {
 // A host's pools of local disks. Each copy of a guest's disks has a folder in one of them, with its
 // mark (docs/internals/disks.md). Three rules keep every other file from harm:
 //
-// - A pool belongs to the host that its file `owner` names, so two hosts never share one.
+// - A pool has the one host and name that its file `owner` gives, so no folder has two keepers.
 // - Only create() gives files to write, and only in a folder that was made for that very copy.
 // - Only a folder whose mark says SET_ASIDE is ever deleted.
 //
@@ -30,7 +31,7 @@ class Pools {
 
   wire::PoolsView view() const;
 
-  // Reads each pool's marks unless it has done so, deletes what is due, and measures the room.
+  // Reads the marks that it has yet to read, deletes what is due, and measures the room.
   void refresh(Duration unix_now);
   // Makes a copy with that mark, ARRIVING or CURRENT. It also opens one that was made for the same
   // migration.
@@ -54,7 +55,7 @@ class Pools {
   using Marks = std::map<std::filesystem::path, wire::DiskMark>;  // by the copy's folder
 
   Result<std::filesystem::path> folder_of(const std::string& pool) const;
-  Result<> check_owner(const std::filesystem::path& pool) const;
+  Result<> check_owner(const std::string& name, const std::filesystem::path& pool) const;
   Result<> read_marks(const std::string& name, const std::filesystem::path& pool);
   Marks marks_in(const std::filesystem::path& pool) const;
   Result<int64_t> measure(const std::string& name, const std::filesystem::path& pool);
@@ -67,6 +68,8 @@ class Pools {
   mutable Mutex mutex_;  // never held while a disk is waited for
   std::map<std::string, Pool> pools_ FERRY_GUARDED_BY(mutex_);
   Marks marks_ FERRY_GUARDED_BY(mutex_);
+  // The copies whose storage may have another mark than `marks_`.
+  std::set<std::filesystem::path> unsure_ FERRY_GUARDED_BY(mutex_);
   bool has_looked_ FERRY_GUARDED_BY(mutex_) = false;
 };
 

@@ -96,6 +96,35 @@ TEST_F(APool, OfAnotherHostIsNeitherReadNorWritten) {
   EXPECT_THAT(pools->create(mark_of(Mark::ARRIVING)).error(), HasSubstr("another host"));
 }
 
+TEST_F(APool, IsNotKeptTwiceUnderTwoNames) {
+  ASSERT_TRUE(pools->create(mark_of(Mark::ARRIVING)));
+  fs::create_directory_symlink(folder, folder / "link");
+  pools.emplace(HostId("here"),
+                std::map<std::string, fs::path>{{"again", folder / "link"}, {"local", folder}});
+  pools->refresh(kToday);
+  EXPECT_EQ(pools->view().marks.size(), 1U);
+  EXPECT_THAT(pools->view().pools.at(0).trouble(), HasSubstr("another host or pool"));
+}
+
+TEST_F(APool, LetsItsOtherGuestsLeaveThoughOneMarkIsDamaged) {
+  ASSERT_TRUE(pools->create(mark_of(Mark::CURRENT)));
+  ASSERT_TRUE(write_file(folder / "other@1@" / "mark", "damaged", Readers::kOwner));
+  start_agent();
+  EXPECT_THAT(pools->view().pools.at(0).trouble(), HasSubstr("other@1@/mark is damaged"));
+  EXPECT_TRUE(pools->read("vm", 2));
+  EXPECT_TRUE(pools->set_mark(mark_of(Mark::LEAVING)));
+}
+
+TEST_F(APool, FindsTheCopiesOfStorageThatIsMountedLate) {
+  const fs::path copy = pools->create(mark_of(Mark::CURRENT)).value().folder();
+  fs::rename(copy, folder / "away");
+  start_agent();
+  ASSERT_TRUE(pools->view().marks.empty());
+  fs::rename(folder / "away", copy);
+  pools->refresh(kToday);
+  EXPECT_EQ(only_mark().state(), Mark::CURRENT);
+}
+
 TEST_F(APool, NeverHandsOutAFileThatWasNotMadeForThatCopy) {
   const fs::path strangers = folder / "vm@2@m" / "disk0";
   ASSERT_TRUE(write_file(strangers, "precious", Readers::kOwner));
