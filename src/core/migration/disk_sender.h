@@ -29,7 +29,7 @@ class DiskSender {
   struct Conditions {
     bool may_begin = false;  // a copy that has yet to begin
     bool may_go_on = false;
-    bool is_hindered = false;  // by the network, so that a long round says nothing of the guest
+    bool is_hindered = false;  // by other traffic, so that a long round says nothing of the guest
     Duration longest_short_round{};
   };
   struct Work {

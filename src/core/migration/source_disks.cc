@@ -14,19 +14,30 @@ Result<> Source::on_disk_fetch(uint32_t lane, const wire::Fetch& fetch, Time now
   return disks_->on_fetch(lane, fetch, now);
 }
 
+Time Source::disks_due_at() const {
+  const bool waits = attempt_ == Attempt::kSendingResidue || attempt_ == Attempt::kProving;
+  if (!disks_ || disks_->is_whole() || !waits || path_proof_.is_awaited() ||
+      spec().max_lost_ms() == 0) {
+    return Time::max();
+  }
+  return stop_began_at_ + spec().max_lost_ms() * 1ms;
+}
+
 // After the commit no round begins, but fetches that the last one left over are still answered.
 void Source::copy_disks(Time now) {
   if (!disks_) return;
+  const auto* agreed = std::get_if<Agreed>(&channel_);
+  const bool sends_pages = agreed != nullptr && agreed->proceeding && !agreed->ready;
   // A short round should fit into a stop with time to spare.
   DiskSender::Work work =
       disks_->poll({.may_begin = allowed_ && !told_to_wait_,
                     .may_go_on = !committed() && lanes_are_up() && may_hand_over(),
-                    .is_hindered = is_congested(now),
+                    .is_hindered = is_congested(now) || sends_pages,
                     .longest_short_round = patience().proof_limit(now) * 3 / 5},
                    now);
   for (DiskJob& job : work.jobs) emit(std::move(job));
   if (work.round_to_announce) {
-    pacer_.forget_round();  // the link was idle, and not slow
+    if (!sends_pages) pacer_.forget_round();  // the link was idle, and not slow
     send(kUrgentLane, now).message.set_disk_round(*work.round_to_announce);
   }
   for (DiskSender::Answer& answer : work.answers) {

@@ -18,6 +18,8 @@ void Source::use_digests(std::span<uint64_t> words) {
 
 bool Source::precopy_is_over(Agreed& agreed, Time now) {
   using Pass = Precopy::Pass;
+  // No stop could follow, and Precopy would only sync again and again.
+  if (disks_ && agreed.ready && !disks_->allows_stop()) return false;
   const bool has_room =
       agreed.proceeding && destination_has_room_ && !has_outgrown_its_room(agreed);
   Pass pass = has_room ? Pass::kMayEndEarly : Pass::kUnderWay;

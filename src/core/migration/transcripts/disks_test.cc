@@ -4,6 +4,7 @@
 #include <random>
 
 #include "core/migration/transcripts/transcript.h"
+#include "wire/proof.h"
 
 namespace ferry::migration {
 namespace {
@@ -167,6 +168,26 @@ TEST_P(Disks, AreNotAwaitedFromASourceThatOverlooksThem) {
   skip_to(is(Message::kWelcome));
   pair.packets.front().message.mutable_welcome()->clear_sends_disks();
   expect_abort("can't send local disks");
+}
+
+TEST_P(Disks, LeaveTheProofWithTheirGuestForASourceThatLosesPowerTooSoon) {
+  expect_arrival();
+  EXPECT_TRUE(wire::opens(pair.destination_record.proofs(), pair.source_record.lock.view()));
+}
+
+TEST(DisksUnderALimit, StopTheirGuestForNoLongerThanItsOwnerAllows) {
+  wire::Orders::Migrate order = order_with_a_disk(wire::HYBRID, 100);
+  order.mutable_spec()->set_max_lost_ms(150);
+  Pair pair(order);
+  pair.disks_delay = [&](wire::Role, const DiskJob& job) {
+    return job.kind == Kind::kSync && !pair.runs_on_source;
+  };
+  ASSERT_TRUE(pair.run_until([&](const Packet&) { return !pair.runs_on_source; }));
+  const Time stopped_at = pair.now;
+  ASSERT_TRUE(pair.run_until([&](const Packet&) { return pair.runs_on_source; }));
+  EXPECT_LE(pair.now - stopped_at, 160ms);
+  pair.run(30s);
+  EXPECT_EQ(pair.source_outcome.value_or(wire::Outcome()).cause(), wire::OVER_LIMIT);
 }
 
 // Jobs end in any order, packets of different lanes overtake each other, and faults come at random.
