@@ -24,7 +24,11 @@ wire::DiskMark::State DiskCopies::due_state(const Mark& mark) const {
     return mark.state();
   }
   if (mark.state() == Mark::ARRIVING) {
-    return guest && guest->arrived_by() == mark.arrived_by() ? Mark::ARRIVING : Mark::SET_ASIDE;
+    if (!guest || guest->arrived_by() != mark.arrived_by()) return Mark::SET_ASIDE;
+    // An agent of an earlier release may have started it, and knows nothing of marks.
+    const wire::GuestReport::State state = guest->state();
+    const bool runs = state == wire::GuestReport::RUNNING || state == wire::GuestReport::SPLIT;
+    return runs ? Mark::CURRENT : Mark::ARRIVING;
   }
   if (guest) {
     // Its records outlast an agent, and show that it was given back or never left.
@@ -54,9 +58,13 @@ void DiskCopies::tick() {
 }
 
 // A source completes only on the proof. But if its guest has run here since the commit, both
-// copies may have writes that the other lacks.
+// copies may have writes that the other lacks. An order that is turned down has an outcome too,
+// with no report, and that says nothing of how the move ended.
 void DiskCopies::note_outcome(const wire::Outcome& outcome) {
-  if (outcome.role() != wire::SOURCE || !outcome.migration().vm().has_disks()) return;
+  if (outcome.role() != wire::SOURCE || !outcome.migration().vm().has_disks() ||
+      !outcome.has_last_report()) {
+    return;
+  }
   if (outcome.result() == wire::Outcome::COMPLETED && outcome.cause() != wire::RAN_AFTER_COMMIT) {
     after_move_[outcome.id()] = Mark::SET_ASIDE;
   } else if (outcome.result() == wire::Outcome::ABORTED ||
@@ -94,7 +102,7 @@ void DiskCopies::add_to(wire::Report& report) const {
   const wire::PoolsView view = machine_.view_pools();
   for (const wire::DiskPool& pool : view.pools) *report.add_pools() = pool;
   for (const Mark& mark : view.marks) {
-    if (!guest_of(mark) && due_state(mark) == Mark::LEAVING) *report.add_disks_in_doubt() = mark;
+    if (!guest_of(mark) && mark.state() != Mark::SET_ASIDE) *report.add_disks_in_doubt() = mark;
   }
 }
 

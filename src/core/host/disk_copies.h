@@ -11,8 +11,9 @@ namespace ferry::host {
 // level-triggered: each tick compares the marks with the guests, and asks for what is to change.
 //
 // Promise 6: a copy that may be true is set aside only on the completion proof, or at an
-// operator's word. One that is LEAVING becomes CURRENT only if no destination can have marked its
-// own. Evidence that dies with an agent leaves the copy in doubt, which loses nothing.
+// operator's word, which a leader may pass on. One that is LEAVING becomes CURRENT only if no
+// destination can have marked its own. Evidence that dies with an agent leaves the copy in doubt,
+// which loses nothing.
 class DiskCopies {
  public:
   using Guests = std::map<Guest::Key, GuestPtr>;

@@ -44,6 +44,7 @@ class LocalDisks : public Rig {
     outcome.set_vm("vm");
     outcome.set_generation(1);
     outcome.mutable_migration()->mutable_vm()->mutable_disks();
+    outcome.mutable_last_report();
     host->on_end(outcome);
   }
   void commit() {
@@ -92,6 +93,23 @@ TEST_F(LocalDisks, InDoubtAfterARebootKeepTheHostFromBeingSafeUntilTheProofComes
   EXPECT_TRUE(is_safe());
 }
 
+TEST_F(LocalDisks, StayInDoubtThoughTheirMoveIsOrderedAgainAfterAReboot) {
+  wire::Orders orders = move("m", wire::SOURCE);
+  wire::LocalDisks& disks =
+      *orders.mutable_migrate(0)->mutable_spec()->mutable_vm()->mutable_disks();
+  disks.set_pool("local");
+  disks.add_blocks(1);
+  host->obey(orders);
+  ASSERT_EQ(host->report().outcomes().at(0).result(), wire::Outcome::ABORTED);
+  EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
+}
+
+TEST_F(LocalDisks, AreCurrentOnceTheirGuestRunsEvenIfNoMoveHasMarkedThem) {
+  create("vm");
+  mark.set_state(Mark::ARRIVING);
+  EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
+}
+
 TEST_F(LocalDisks, InDoubtAreSettledByAnOperator) {
   wire::Orders orders;
   wire::SettleDisks& order = *orders.add_settle_disks();
@@ -105,8 +123,11 @@ TEST_F(LocalDisks, InDoubtAreSettledByAnOperator) {
 TEST_F(LocalDisks, OutliveTheirGuestUnlessTheyWereStillArriving) {
   mark.set_state(Mark::CURRENT);
   EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
+  EXPECT_EQ(host->report().disks_in_doubt_size(), 1);
+  EXPECT_TRUE(is_safe());
   mark.set_state(Mark::ARRIVING);
   EXPECT_EQ(state_after_a_tick(), Mark::SET_ASIDE);
+  EXPECT_EQ(host->report().disks_in_doubt_size(), 0);
 }
 
 }  // namespace
