@@ -67,6 +67,12 @@ std::string why_never_empty(const Model& model, const Host& host) {
       return fmt::format("keeps the image of {}, which is lost, until that is deleted", vm->name());
     }
   }
+  for (const wire::DiskMark& mark : host.report->disks_in_doubt()) {
+    const Vm* vm = mark.state() == wire::DiskMark::LEAVING ? find(model.vms(), mark.vm()) : nullptr;
+    if (vm != nullptr && vm->status->state == api::Vm::lost) {
+      return fmt::format("keeps the disks of {}, which is lost, until that is deleted", vm->name());
+    }
+  }
   return "";
 }
 

@@ -22,6 +22,7 @@
 #include "core/fleet/jobs/turns.h"
 #include "core/fleet/model/hosts_down.h"
 #include "core/fleet/status/job_views.h"
+#include "core/fleet/status/judge.h"
 
 namespace ferry::fleet {
 namespace {
@@ -109,7 +110,9 @@ std::map<std::string, Tally> tally_hosts(const Model& model, const Job& job) {
   for (const Host* host : job.status->hosts) {
     const HostStatus& status = *host->status;
     Tally& tally = tallies[hardware_of(*host)];
-    const bool is_left_out = status.recorded.quarantined || status.keeps_only_lost_images;
+    const bool is_left_out =
+        status.recorded.quarantined || status.keeps_only_lost_images ||
+        (host->report->guests().empty() && Judge(model).find_lasting_doubt(*host));
     if (host->phase() == Phase::FAILED || is_written_off(model, job, *host) ||
         (is_left_out && !is_unproven(*host))) {
       // The next step fails such a host (health.cc).

@@ -2,17 +2,24 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "core/fleet/planner/pace.h"
 #include "wire/features.h"
 
 namespace ferry::fleet {
 
 std::string why_over_limit(const Model& model, const Vm& vm) {
-  if (!vm.treatment->has_limit()) return "";
   const wire::Report& host = *vm.host().report;
-  if (!host.host().empty() && !wire::has_feature(host, wire::Feature::kLossLimits)) {
+  if (vm.treatment->has_limit() && !host.host().empty() &&
+      !wire::has_feature(host, wire::Feature::kLossLimits)) {
     return "its host's agent is too old to keep the limit of the policy " +
            vm.treatment->policy.name();
+  }
+  const std::string& pool = vm.spec->disks().pool();
+  if (vm.spec->has_disks() && !host.host().empty() &&
+      std::ranges::count(host.pools(), pool, &wire::DiskPool::name) == 0) {
+    return "its host's agent is too old to move local disks, or has no pool called " + pool;
   }
   const Attempts::OverLimit& miss = vm.attempts->over_limit;
   return model.awake() < miss.until && miss.rules == vm.treatment->digest() ? miss.reason : "";

@@ -6,7 +6,8 @@
 
 namespace ferry::fleet {
 
-// Why no move of this guest can keep its limit for now; empty if one may.
+// Why no move of this guest can keep its limit, or catch up with its local disks, for now; empty if
+// one may.
 std::string why_over_limit(const Model& model, const Vm& vm);
 
 // Why one at this rate would probably not, by how fast the guest wrote in its last move. A job

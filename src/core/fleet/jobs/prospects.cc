@@ -122,7 +122,11 @@ wire::Reason why_stuck(const Model& model, const Migration& migration) {
   const Duration stuck = model.awake() - patience.last_healthy_at;
 
   if (is_precopying) {
-    if (stuck < model.settings.stuck_precopy) return {};
+    // Local disks may have taken hours, and are worth as long a wait.
+    const double began_at = progress.figures.copy_began_at();
+    const bool is_worth_more = migration.spec.vm().has_disks() && began_at > 0 &&
+                               2 * to_seconds(stuck) < model.unix_time() - began_at;
+    if (stuck < model.settings.stuck_precopy || is_worth_more) return {};
     return because(wire::PATH_FAILED, "its pre-copy phase was cut for too long");
   }
   // A host with a crowd may only be short of CPU. To abort them all would give it, or another host,

@@ -290,11 +290,12 @@ bool is_advancing(const Model& model, const Migration& move) {
   return move.progress->destination && model.now() - move.progress->advanced_at <= kRateIsStale;
 }
 
-// A move that shares its links on purpose, or is near its cap, says nothing of them.
+// A move that shares its links on purpose, is near its cap or has local disks says nothing of
+// them.
 bool is_held_back(const Model& model, const Migration& move) {
   const Job* owner = model.job_of(move);
   const double cap = from_mbit(move.progress->destination->bandwidth_mbit());
-  return (owner && owner->request().fill()) || move.yields() ||
+  return (owner && owner->request().fill()) || move.yields() || move.spec.vm().has_disks() ||
          (cap > 0 && move.progress->bytes_per_s > cap / 2);
 }
 

@@ -82,6 +82,22 @@ void mend_numbers(google::protobuf::Message& message) {
   }
 }
 
+// A host that lists its pools is taken to list all their copies too, so the two go together.
+void admit_disks(wire::Report& report) {
+  const auto is_sound_copy = [](const wire::DiskMark& mark) {
+    return mark.ByteSizeLong() <= kLongestSpec && is_valid_name(mark.vm());
+  };
+  const auto is_sound_pool = [](const wire::DiskPool& pool) {
+    return pool.ByteSizeLong() <= kLongestSpec && is_valid_name(pool.name());
+  };
+  if (std::max(report.pools_size(), report.disks_in_doubt_size()) > kLongestList ||
+      !std::ranges::all_of(report.disks_in_doubt(), is_sound_copy) ||
+      !std::ranges::all_of(report.pools(), is_sound_pool)) {
+    report.clear_pools();
+    report.clear_disks_in_doubt();
+  }
+}
+
 }  // namespace
 
 Result<> admit_report(wire::Report& report) {
@@ -115,8 +131,7 @@ Result<> admit_report(wire::Report& report) {
   for (wire::MigrationReport& side : *report.mutable_migrations()) shorten(side);
   if (report.past().ends_size() > kLongestList) report.mutable_past()->clear_ends();
   if (report.deaths_size() > kLongestList) report.clear_deaths();
-  if (report.pools_size() > kLongestList) report.clear_pools();
-  if (report.disks_in_doubt_size() > kLongestList) report.clear_disks_in_doubt();
+  admit_disks(report);
   report.clear_term_proof();
   report.clear_counters();
   wire::make_texts_plain(report);

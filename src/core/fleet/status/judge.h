@@ -31,6 +31,10 @@ class Judge {
   // What it must be told of the migrations and images that it lists.
   std::vector<wire::Orders::Verdict> verdicts_for(const Host& host) const;
   std::vector<wire::Orders::Delete> deletions_for(const Host& host) const;
+  // judge_disks.cc
+  std::vector<wire::SettleDisks> settlements_for(const Host& host) const;
+  // A copy that keeps its host from being safe until an operator acts, or null.
+  const wire::DiskMark* find_lasting_doubt(const Host& host) const;
 
   template <typename Entity>
   static bool is_in_store(const Entity& entity) {
@@ -88,6 +92,11 @@ class Judge {
   bool is_superseded(const Host& host, const Vm& vm, const wire::GuestReport& image) const;
   std::optional<wire::Orders::Verdict> verdict_for(const Host& host,
                                                    const wire::MigrationReport& side) const;
+
+  // judge_disks.cc
+  bool has_never_left(const Host& host, const Vm& vm, const wire::DiskMark& mark) const;
+  wire::DiskMark::State settled_state(const Host& host, const wire::DiskMark& mark) const;
+  std::string explain_disks(const Host& host) const;
 
   const Model& model_;
 };

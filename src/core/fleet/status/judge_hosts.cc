@@ -3,6 +3,7 @@
 
 #include "core/fleet/model/guest_labels.h"
 #include "core/fleet/status/judge.h"
+#include "wire/disks.h"
 #include "wire/proof.h"
 
 namespace ferry::fleet {
@@ -122,7 +123,7 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
       status.members.push_back(label);
     if (!is_to_be_emptied || !vm->status->can_be_planned()) continue;
     ++status.waiting_guests;
-    status.waiting_pages += vm->spec->pages();
+    status.waiting_pages += vm->spec->pages() + wire::blocks_of(vm->spec->disks());
   }
 }
 
@@ -214,12 +215,7 @@ std::string Judge::explain_state(const Host& host) const {
     return "it keeps the image of " + wire::name_of(image.spec()) +
            ", which is lost, until that is deleted";
   }
-  if (!host.report->disks_in_doubt().empty()) {
-    const wire::DiskMark& mark = host.report->disks_in_doubt(0);
-    return fmt::format(
-        "it may have the only true copy of the disks of {}, which were leaving for {}", mark.vm(),
-        mark.destination());
-  }
+  if (std::string why = explain_disks(host); !why.empty()) return why;
   if (host.report->guests_size() == 0) return "";
   return fmt::format("guests that need it: {}", host.report->guests_size());
 }

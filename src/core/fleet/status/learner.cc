@@ -31,13 +31,13 @@ std::pair<uint64_t, uint64_t> boots_of(const Host& source, const Host& destinati
 }
 
 // Whether its speed says something of its hosts, rather than of an outage or a detour. A pause
-// makes only one slow reading.
+// makes only one slow reading. Local disks go at their storage's pace.
 bool runs_freely(const Migration& move) {
   const wire::MigrationReport* report = move.progress->destination;
   return report && !move.status->one_sided && move.source->status->steady &&
          move.destination->status->steady && !report->fallback() && !report->small_segments() &&
          report->forwarder().empty() && !move.progress->lacks_memory() &&
-         !move.progress->passes_zeros();
+         !move.progress->passes_zeros() && !move.spec.vm().has_disks();
 }
 
 // Pages that are sent a second time are not in the count that rates are read from.
@@ -398,7 +398,7 @@ void Learner::note_arrival(const Migration& migration) {
   clear_mended_hosts(migration);
   const api::Migration& figures = migration.progress->figures;
   if (migration.released_at && !migration.was_held_back && figures.pauses() == 0 &&
-      migration.spec.bandwidth_mbit() == 0) {
+      migration.spec.bandwidth_mbit() == 0 && !migration.spec.vm().has_disks()) {
     migration.source->experience.value_.departures.add(
         *migration.destination, figures.bytes_total(),
         to_seconds(model_.now() - *migration.released_at));

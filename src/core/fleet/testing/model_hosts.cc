@@ -99,6 +99,11 @@ void ModelHosts::obey(Host& host, const wire::Orders& orders) {
     std::erase_if(host.images,
                   [&](const auto& entry) { return entry.second.guest.spec().vm() == remove.vm(); });
   }
+  for (const wire::SettleDisks& order : orders.settle_disks()) {
+    auto& copies = *self.mutable_disks_in_doubt();
+    const auto copy = std::ranges::find(copies, order.vm(), &wire::DiskMark::vm);
+    if (copy != copies.end()) copy->set_state(order.state());
+  }
   for (const wire::Orders::Verify& verify : orders.verify()) {
     for (const auto& [name, image] : host.images) {
       if (image.guest.spec().vm() != verify.vm()) continue;
