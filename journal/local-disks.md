@@ -1,6 +1,6 @@
 # Local disks: rounds of dirty blocks, and marks that say which copy is true
 
-**State: written, and not yet compiled, run or measured.** The figures below are those of a prototype in Python.
+**State: it works for model guests. Real VMs can't have local disks yet.** The figures under "The options" are those of a prototype in Python.
 
 ## The problem
 A host with one local disk could not be emptied, and a root disk, a swap disk or a config drive is enough. We found no product that promises that a disk's copy resumes
@@ -43,9 +43,46 @@ These were argued, and not measured. [disks.md](../docs/internals/disks.md) desc
 - **The agent opens the files, and takes no descriptor from the guest.** A guest could pass an `O_PATH` descriptor of any file, and reopening it for direct reads would lend it the agent's rights.
 - **Each move gets a new folder.** So Ferry can overwrite only what it has made for that move. An aborted copy is not reused.
 
+## What an independent check found
+The rounds and the marks' protocol held from their first run. What was wrong lay around them.
+
+| what | how it showed | the change |
+| --- | --- | --- |
+| A mark needed a new file. So no guest could leave a full pool, and one whose destination filled up at the commit stayed stopped: that host could neither mark its copy nor erase the mark | reading | A mark is written over a spare file, and the two are exchanged |
+| A destination whose pool had failed could not refuse, though its mark had never changed | reading | `Pools` knows which marks are sure, and does not write those again |
+| An order that was repeated after a reboot was turned down as `ABORTED`, which made a stale `LEAVING` copy `CURRENT` | reading | Only the outcome of a move that ran counts |
+| A destination forgot its proof when the source freed its image, a tick before that source marked its copy. A loss of power then left a doubt about a living guest that nothing could settle | reading | The guest keeps the proof |
+| An earlier agent may start a guest that has arrived whole, and leave its copy `ARRIVING`. That copy would have been deleted after the guest's death | reading | A running guest's copy becomes `CURRENT` |
+| One folder under two pools' names had two cached marks, and the stale one could overwrite the other | reading | The file `owner` names the pool too |
+| One damaged mark kept every guest of its pool from leaving | reading | It is only that pool's trouble |
+| Only the local socket could free a lost guest's copies, or make its source safe | the design's own list | The leader settles them, and deleting the guest is the operator's word |
+| An evacuation ended as `completed`, though its host was in doubt | real processes, while that was being added | It fails, and says why |
+| A guest that outran its link was copied from zero for ever. One under an earlier agent was tried for ever | the design's own list; real processes | Both are unmovable |
+| Short rounds fed the rate by which a whole handover is judged, which decays by 2% a sample. They also ended each of the pacer's rounds, and took a turn in post-copy mode | reading | They do none of that |
+| The last round could stop a guest beyond its `max_lost_ms` | reading | The stop ends at that limit |
+| A slow disk would have looked like slow firmware, and a cut of two minutes threw away a copy of hours | reading | Such a move teaches nothing, and is waited for as long as it has taken |
+
+**A wrong guess.** At first two moves whose last rounds were late in every stop also made a guest unmovable. The simulator then failed a job that had room (seed 3618).
+Lateness need not be the guest's doing, so it is now tried again like any other failure of a host or a path.
+
+The leader does not set a source's copy aside because the guest runs elsewhere. That would rest on one host's word, where the proof does not.
+
+## Figures
+From one machine of 32 cores under a load of about 270, with pools in memory. They show that nothing is far off, and are no benchmark. Nothing was measured on real storage, or beside QEMU's copy.
+
+| case | result |
+| --- | --- |
+| 256 MiB, three quarters of it data, and 500 writes a second; three moves | 202 to 205 MiB sent, with the writes of those 6 s. Stalls of 14, 17 and 46 ms, against 3, 4 and 12 ms with no disk |
+| an empty disk of 1 TiB | moved in 2.6 s, with a stall of 100 ms. The aim is 25. The likely cause is the model guest, which makes and scans a bitmap of 32 MiB for each round |
+| a switch's reboot and a reset | resumed within 0.12 s |
+| 6,000 writes a second on 50 Mbit/s | two moves, no stop, and the job failed with the reason |
+
 ## What checks it
-The Spin model, the tests under fake time and `./dev sim --disks` all drop unsynced writes at a loss of power. The lab's pools are in memory and drop none, so its runs show the marks and the bytes, but no missing sync.
-The simulator's disks are off by default, since no campaign has yet shown that its other checks allow for them. Without the flag its seeds draw as before.
+The Spin model, the tests under fake time and `./dev sim --disks` all drop unsynced writes at a loss of power. The lab's pools are in memory and drop none, so one test has a pool by FUSE that keeps only what was synced.
+The model has 6.0 million states with three faults. It and its 11 mutants take 42 s of CPU, beside the builds. Three mutants of the code are caught too: a missing sync, a sync that comes too soon, and a skipped round.
+
+`./dev sim --disks` has passed 6,000 seeds, of which the suite runs 2,000. Eight runs on real agents made about 100 moves under some 180 random faults: resets, cuts, hung streams, crashes of one agent or both, aborts, killed waiting copies, and pools that failed or hung. The disk was read back after each move.
+Each run ended with a loss of power on both hosts, and the marks led to every saved write. Beside the previous release, an older leader moved a disk between newer agents, and no older agent sent or took one.
 
 ## What real VMs still need
 - `ListDisks` in `ferry-qemu`, by dirty bitmaps on each disk's *file* node, also between the save and the freeze.

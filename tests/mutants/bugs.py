@@ -563,6 +563,25 @@ BUGS = [
         ],
     ),
     Bug(
+        "disk-not-synced",
+        "a destination notes its position in a disk without a sync",
+        [("src/io/disks/disk_files.cc", "::fdatasync(file.fd.get()) != 0", "false")],
+        test="test_local_disks.py::test_what_a_destination_has_not_synced_is_not_needed",
+        in_simulator=False,
+    ),
+    Bug(
+        "disk-synced-too-soon",
+        "a sync is taken to cover blocks that are still being written",
+        [core("disk_receiver.cc", "from != to || !span.is_written", "from != to")],
+        unit_test="migration_test:DisksUnderFaults.LoseNoWrite",
+    ),
+    Bug(
+        "disk-round-skipped",
+        "a source commits without the round of its guest's last writes",
+        [core("source.cc", "if (disks_ && !disks_->is_whole()) return;", "")],
+        unit_test="migration_test:DisksUnderFaults.LoseNoWrite",
+    ),
+    Bug(
         "safe-too-soon",
         "a host is called safe to reboot while it still serves pages",
         [

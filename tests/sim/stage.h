@@ -51,8 +51,8 @@ struct Setup {
   // operator then errs in a few runs (journal/simulator-campaigns.md). Turn it on once that is
   // mended.
   bool policies = false;
-  // Gives the first guests local disks. It is off until a campaign has shown that the other checks
-  // allow for them (journal/local-disks.md).
+  // Gives the first guests local disks. Most guests have none, so it has runs of its own
+  // (journal/local-disks.md).
   bool disks = false;
 };
 

@@ -11,6 +11,7 @@ def lines(report):
         f"{report['stale_frames_rejected']} stale frames rejected",
         f"{report['resume_s']['count']} resumes, the slowest {report['resume_s']['max']:.2f} s",
         f"{guests['lost']} lost",
+        "each local disk read back",
     ]
     yield ""
     for number, ((promise, held), seen) in enumerate(zip(report["promises"].items(), evidence), 1):

@@ -3,11 +3,11 @@
 import json
 import subprocess
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, Iterable, NamedTuple
 
 from tests.lab import system
 from tests.lab.check import guest_record
-from tests.lab.fleet.host import GUEST_RECORD_DIR
+from tests.lab.fleet.host import GUEST_RECORD_DIR, Host
 from tests.lab.fleet.messages import message
 
 
@@ -18,7 +18,11 @@ class Copy(NamedTuple):
     folder: Path
 
 
-def copies_of(uid, hosts):
+def resize_pool(host: Host, mib: int) -> None:
+    system.run("mount", "-o", f"remount,size={mib}m", str(host.pool_dir))
+
+
+def copies_of(uid: str, hosts: Iterable[Host]) -> list[Copy]:
     """Oldest first. A host's pool can be read whether or not it has power."""
     found = []
     for host in hosts:
@@ -30,7 +34,9 @@ def copies_of(uid, hosts):
     return sorted(found)
 
 
-def check_saved_writes(name, uid, workload, hosts):
+def check_saved_writes(
+    name: str, uid: str, workload: dict[str, Any], hosts: Iterable[Host]
+) -> dict[str, Any]:
     """Promise 6, for a guest that runs no more: ferry-verify's line about its true copy."""
     true = [copy for copy in copies_of(uid, hosts) if copy.state in ("CURRENT", "LEAVING")]
     if not true or any(copy.state == "CURRENT" for copy in true[:-1]):

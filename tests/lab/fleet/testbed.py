@@ -64,7 +64,7 @@ class Testbed:
                 own_flags |= _fallback_flags(fleet, place)
             self.hosts[name] = Host(place, self.filters, self.records, own_flags)
             if fleet.pools:
-                self.hosts[name].pool_dir.mkdir()
+                system.mount("tmpfs", self.hosts[name].pool_dir, "size=64g")
                 self.hosts[name].flags["pools"] = f"local={self.hosts[name].pool_dir}"
         self.machines = dict(self.hosts)
         self.feed = EventFeed({name: host.log_path for name, host in self.hosts.items()})
