@@ -321,7 +321,7 @@ def test_a_controller_with_no_rules_file_serves_no_rules(api):
 
 
 def test_the_tests_above_used_every_operation(api):
-    for path in "/healthz", "/readyz", "/metrics":
+    for path in "/healthz", "/readyz", "/metrics", "/v1/readiness":
         api.get(path)
     elsewhere = {NEEDS_A_REAL_VM, NEEDS_A_SLOW_MOVE} | NEED_AN_ORCHESTRATOR
     assert CheckedClient.succeeded == set(OPERATIONS) - elsewhere

@@ -151,7 +151,7 @@ Result<NewVm> parse_vm_request(std::string_view body) {
 
   if (auto read = from_json(*object, vm.request); !read) return fail(read.error());
   if (auto checked = refuse_zeros(*object, {"vcpus"}); !checked) return fail(checked.error());
-  if (auto checked = refuse_blanks(*object, {"host", "host_selector"}); !checked) {
+  if (auto checked = refuse_blanks(*object, {"host", "host_selector", "pool"}); !checked) {
     return fail(checked.error());
   }
   const api::VmRequest& request = vm.request;
@@ -233,7 +233,12 @@ Result<api::Command> parse_command(api::Command::CommandCase kind, const std::st
   if (!object->emplace(key, subject).second) return fail("unknown key '" + key + "'");
   const auto read = from_json(*object, *command.GetReflection()->MutableMessage(&command, field));
   if (!read) return fail(read.error());
-  if (auto filled = refuse_blanks(*object, {"host"}); !filled) return fail(filled.error());
+  if (auto filled = refuse_blanks(*object, {"host", "domain", "definition"}); !filled) {
+    return fail(filled.error());
+  }
+  for (const std::string& host : command.refuse_migration().prefer()) {
+    if (!is_valid_name(host)) return fail("'prefer' must list hosts");
+  }
   const std::string& reason = command.has_refuse_migration() ? command.refuse_migration().reason()
                                                              : command.cordon_host().reason();
   if (reason.size() > kLongestReason || !check_plain("reason", reason)) {
