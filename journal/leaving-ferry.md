@@ -25,7 +25,7 @@ It now prints the words of the release, which its agent reads as it does any cau
 **A release just after a move** left a QEMU that refused `virsh migrate` for good, in the first real run. After a handover QEMU refuses that command until `ferry-qemu` has seen libvirt at rest,
 and nobody was left to see it. A release now waits for that, and gives back whatever a dirty log has borrowed.
 
-**Tried.** Some 40 releases of enrolled and moved VMs, each with a random fault within about a second: a crash of the agent, the leader, libvirtd or an enrolled VM's `ferry-qemu`, or a move.
+**Tried.** Some 55 releases of enrolled and moved VMs, each with a random fault within about a second: a crash of the agent, the leader, libvirtd or an enrolled VM's `ferry-qemu`, or a move.
 Each VM ran on, on one host, and was then either released or wholly Ferry's. An agent or a `ferry-qemu` of the previous release refuses, and says why. A leader of that release shows the guest as shut down.
 
 **What is left.** The RAM of a released VM stays on the agent's tmpfs until its QEMU ends.

@@ -30,7 +30,11 @@ A VM with a device that its host does not allow was refused, though it had run t
 
 **An older gap,** now closed for a domain that has a definition. A VM that was enrolled as it ran, and has not moved, still runs under the stock emulator, and its saved XML says so. libvirt restores that without asking Ferry, even after a fresh start elsewhere. The programs of 0.4 do the same: `twin enrolled` ran two copies with them too.
 
-**What is left.** The agent is not told a restored VM's `<numatune>`, so it does not bind the image itself before QEMU starts.
+**Tried.** 16 restores, each with a random fault: a crash of the agent or the leader, or a start on another host. None ran twice, and each refusal kept the memory. Under a leader of the previous release a restore still needs `ferry vm enrol`.
+
+**What is left.** A VM that is saved and restored within seconds of its enrolment comes back outside Ferry, since its definition has yet to change. Its guest ends only after that change, so it can't have been started elsewhere.
+If libvirtd crashes in a restore, the domain stays paused, as after a crash in any start.
+The agent is not told a restored VM's `<numatune>`, so it does not bind the image itself before QEMU starts.
 
 **Not tested.** libvirt 11.3, AppArmor, and Nova itself with the link.
 

@@ -66,6 +66,8 @@ def check():
     xml = domain_xml("web", 32, 1, machine="pc", devices=disk)
     assert a.libvirt.virsh("define", rack.file(xml)) == a.libvirt.virsh("start", "web") == ""
     assert (done := rack.enrol_when_ready("web", a)).returncode == 0, done.text
+    is_ferrys = lambda: "ferry-emulator" in a.libvirt.virsh("dumpxml", "web", "--inactive")
+    until(is_ferrys, "its definition", 60)  # or a release would have nothing to undo
     uid = rack.get("vms/web")["uid"]
     if "moved" in sys.argv:
         until(lambda: not rack.get("vms/web").get("unmovable"), "it to boot", 60)
