@@ -18,7 +18,7 @@ import traceback
 from bench import ferry
 from tests.integration.rigs import previous_release
 from tests.lab import sandbox
-from tests.lab.linux import image
+from tests.lab.linux import image, newer_qemu
 from tests.promises import tampering
 from tests.promises.history import History
 from tests.promises.recorder import EXTRAS, SCENES, Recorder
@@ -76,9 +76,11 @@ def verdict(options):
     if options.judge:
         return report(map(load, options.judge), options.all)
     if options.tamper:
-        return tampering.try_all([load(path) for path in options.tamper])
-    if "real_vms" in options.extras:
+        return tampering.try_all([load(path) for path in options.tamper], options.rows)
+    if {"real_vms", "enrolled", "first_moves"} & set(options.extras):
         image.build()  # which needs the network
+    if "first_moves" in options.extras:
+        newer_qemu.fetch()
     if "mixed" in options.extras and not previous_release.IS_BUILT:
         ferry.build(previous_release.COMMIT)
     return report([sandbox.run(run, options)], options.all)
@@ -109,9 +111,14 @@ parser.add_argument(
     "--tamper", metavar="FILE", nargs="+", help="show on these that each rule can fail"
 )
 parser.add_argument(
+    "--rows", metavar="NUMBER", type=int, nargs="+", help="tamper only for the rules of these rows"
+)
+parser.add_argument(
     "--all", action="store_true", help="print every breach, and not only the first of each kind"
 )
 options = parser.parse_args()
+if "mixed" in options.extras and {"disks", "limits", "flood"} & set(options.extras):
+    parser.error("the previous release has no local disks, owners' limits or refusals when busy")
 
 try:
     sys.exit(verdict(options))

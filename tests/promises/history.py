@@ -1,6 +1,6 @@
 """A record, sorted for the rules to ask questions of.
 
-A write is *done* if it got a 2xx, *refused* if it got a 4xx, and otherwise *unsure*: it may then take effect at any time
+A write is *done* if it got a 2xx, *refused* if it got a 4xx or `busy`, and otherwise *unsure*: it may then take effect at any time
 until PENDING_S after its client gave up, but not after a later write about its subject (P102).
 A rule blames Ferry only if no order of the overlapping requests explains an answer.
 """
@@ -19,8 +19,12 @@ def done(call):
     return call["status"] is not None and call["status"] < 300
 
 
+def busy(call):
+    return call["status"] == 503 and bool(call["answer"].get("busy"))
+
+
 def refused(call):
-    return call["status"] is not None and 400 <= call["status"] < 500
+    return call["status"] is not None and (400 <= call["status"] < 500 or busy(call))
 
 
 def until(call):
@@ -279,16 +283,24 @@ class History:
     def deletion_asked(self, name, by=math.inf):
         return bool(between(self.calls["delete", name], 0, by))
 
-    def called_dead(self, name, by=math.inf):
-        """Whether a host may have been declared dead while the guest had a part on it, or was on its way there."""
+    def declarations(self, name, by):
+        """Those that may have called a host dead while the guest had a part on it, or was on its way there."""
         for life in self.lives[name]:
-            if between(
+            yield from between(
                 self.calls["declare-dead", life["host"]],
                 life["created"] - 15,
                 min(by, (life["gone"] or math.inf) + 15),
-            ):
-                return True
-        return False
+            )
+
+    def called_dead(self, name, by=math.inf):
+        return any(self.declarations(name, by))
+
+    def was_off_throughout(self, call):
+        """Whether the host that the call is about surely had no power when it took effect."""
+        return any(
+            cut["landed"] < call["asked"] and until(call) < cut["ended"] - 0.5
+            for cut in self.faults["power_off", call["subject"]]
+        )
 
     def booted_twice(self, name):
         return sum(not life["incoming"] for life in self.lives[name]) > 1

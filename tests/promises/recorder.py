@@ -16,6 +16,8 @@ It judges nothing: the rules do that, from the record alone. The record is a lis
     domain    plain libvirt ran a domain on a host: its QEMU was there from `began` until `last_seen`, and had ended by `gone`
     reading   a real VM's client read all of its keys back
     detour    a split guest's two hosts were cut apart, until its move ended or the time ran out
+    mark      a copy of a local disk had one mark, from `since` to `until`
+    copy      the verifier's word on the disk that a process left behind
     rest      the end: every process, its replay, and the jobs that would not end
 """
 
@@ -43,8 +45,10 @@ from tests.lab import sandbox, system
 from tests.lab.check import guest_record
 from tests.lab.fleet import credentials
 from tests.lab.fleet.host import GUEST_RECORD_DIR
+from tests.lab.linux import newer_qemu
 from tests.lab.plan import placement, scenario
 from tests.lab.plan.topology import API_PORT, MAIN
+from tests.promises import disk_watch, floods
 
 OPERATOR_ADDRESS = "10.0.0.1"  # of this process, on the lab's network
 HOST_MIB = 160
@@ -57,6 +61,10 @@ RULES = {"budgets": [{"name": "quorum", "selector": "tier=db", "max_moving": 1}]
 POLICIES = [
     {"name": "gold", "selector": "tier=gold", "notice_s": 2},
     {"name": "restless", "selector": "tier=restless", "whole_handover_ms": 0},
+]
+LIMITS = [
+    {"name": "whole", "selector": "tier=whole", "never_split": True, "whole_handover_ms": 1000},
+    {"name": "brief", "selector": "tier=brief", "max_lost_ms": 500},
 ]
 # What --without can leave out. Each but the last two sets the scene of a known bug.
 SCENES = (
@@ -71,9 +79,10 @@ SCENES = (
 )
 # What --with can add.
 EXTRAS = "late_request lost_store many_jobs real_vms enrolled defaults grey mixed policies".split()
+EXTRAS += ["first_moves", "disks", "limits"]
 # Each of these is played after every calm.
 INTERLUDES = "long_hang crowd wrong_cell old_store dead_pair detour dead_source lone_image".split()
-INTERLUDES += ["dead_agent", "kept_cordon"]
+INTERLUDES += ["dead_agent", "kept_cordon", "flood"]
 EXTRAS += INTERLUDES
 PARKING = (
     "r0h4",
@@ -140,7 +149,8 @@ class Recorder:
             "check",
             f"sleep 0.2; while test -e {SLOW_CHECK}; do sleep 0.1; done; {sick}echo $1 $(date +%s.%N) >>{HEALTH}",
         )
-        rules = RULES | ({"policies": POLICIES} if "policies" in extras else {})
+        self.policies = POLICIES * ("policies" in extras) + LIMITS * ("limits" in extras)
+        rules = RULES | ({"policies": self.policies} if self.policies else {})
         flags["rules-file"] = shell_script("rules.json", json.dumps(rules)).split()[1]
         flags["webhooks"] = shell_script(
             "webhooks", f"all http://{OPERATOR_ADDRESS}:8080/ whsec_{'A' * 32}"
@@ -157,7 +167,10 @@ class Recorder:
             "fallback_mbit": 100 * (seed % 7 < 2),
         }
         flags["presume-lost-after-s"] = 5 if seed % 5 in (0, 4) else None
-        real = "real_vms" in extras or "enrolled" in extras
+        real = bool({"real_vms", "enrolled", "first_moves"} & set(extras))
+        if "first_moves" in extras:
+            newer_qemu.mount()  # under emulation, the dirty log of QEMU 7.2 is not used
+        shape["pools"] = "disks" in extras
         size = {
             "hosts_per_rack": 4 + ("many_jobs" in extras),
             "host_memory_mib": HOST_MIB + 2 * REAL_MIB * real,
@@ -196,6 +209,10 @@ class Recorder:
             "nobody": "x" * 32,
         }
         self.tokens["viewer"] = credentials.READ_ONLY_TOKEN.read_text().strip()
+        if "mixed" not in extras:  # it is the token of a host that has no guests
+            self.tokens["host"] = os.urandom(16).hex()
+            with credentials.TOKENS.open("a") as file:
+                file.write(f"host r9h9 {self.tokens['host']}\n")
         self.tls = ssl.create_default_context(cafile=credentials.AUTHORITY)
         self.add(
             "fleet",
@@ -421,6 +438,8 @@ class Recorder:
                 )
             elif what == "status":
                 self.call(draw, "show status", "status", via=via)
+                if draw.random() < 0.3:
+                    self.call(draw, "list readiness", "readiness", via=via)
             elif what == "newest":
                 self.call(draw, "list newest events", "events?limit=1", via=via)
             elif what == "events":
@@ -461,8 +480,12 @@ class Recorder:
         }
         self.fleet.workloads[request["id"]] = workload
         tier = ["tier=db"] * (draw.random() < 0.3)
-        if "policies" in self.extras and not tier and draw.random() < 0.5:
-            tier = [draw.choice(POLICIES)["selector"]]
+        if self.policies and not tier and draw.random() < 0.5:
+            tier = [draw.choice(self.policies)["selector"]]
+        if "disks" in self.extras and draw.random() < 0.6:
+            request["disk_mib"] = draw.choice([2, 8])
+            workload["disk_writes_per_s"] = draw.choice([20, 100, 300])
+            workload["disk_flush_every"] = draw.choice([1, 16])
         return request | {"labels": [f"number={number}"] + tier, "workload": workload}
 
     def create(self, draw):
@@ -534,13 +557,28 @@ class Recorder:
             while is_brought and not has_ended():
                 if self.over.wait(5):
                     return
-                self.add(
+                reading = self.add(
                     "reading",
                     vm=guest.name,
                     time=time.time(),
                     verdict=tenants.verify(guest.name, 20),
                 )
+                if "first_moves" in self.extras and bring == self.enrol_linux:
+                    self.urge_first_move(draw, guest.name, reading)
             tenants.forget(guest.name)
+
+    def urge_first_move(self, draw, name, reading):
+        """Once its keys have been read on another host, it makes way for a domain that has yet to move."""
+        vm = self.show(draw, "vm", name)
+        if vm.get("state") != "running":
+            return
+        if vm.get("foreign_qemu"):
+            if job := self.submit(draw, {"kind": "migrate", "vm": name, "mode": "hybrid"}):
+                self.follow(draw, job, 45, 0.02)
+            return
+        records = [self.own_record(pid) for pid, p in self.living().items() if p["vm"] == name]
+        if any(own and own.incoming and own.runs and own.runs[0].start < reading["time"] for own in records):
+            self.delete(draw, vm)
 
     def create_linux(self, draw, guest, labels, has_ended):
         domain = self.fleet.tenants.domain_of(guest)
@@ -645,6 +683,8 @@ class Recorder:
             view = self.show(draw, "job", job)
             if view.get("state") in ENDED:
                 self.call(draw, "show report", f"vms?job={job}", job)
+            if view.get("state") in ENDED or draw.random() < 0.1:
+                self.call(draw, "show time", f"jobs/{job}/time", job)
             if view.get("state") in ENDED or view.get("gone"):
                 return
             each_turn(view)
@@ -833,6 +873,7 @@ class Recorder:
 
     def create_by_cli(self, draw, prefix=""):
         request = self.new_guest(draw)
+        request.pop("disk_mib", None)  # only the API takes it
         workload = ",".join(f"{key}={value}" for key, value in request["workload"].items())
         options = f"--memory {request['memory_mib']} --vcpus {request['vcpus']} --labels {','.join(request['labels'])} --workload {workload}"
         return self.cli(
@@ -1033,6 +1074,9 @@ class Recorder:
                     method="DELETE",
                     role=draw.choice([role, "operator"]),
                 )
+                if "host" in self.tokens:
+                    path, body = f"vms/{vm['uid']}/labels", {"set": ["stolen=yes"]}
+                    self.call(draw, "trespass", path, vm["uid"], body, role="host")
 
     # What really happens
 
@@ -1065,6 +1109,8 @@ class Recorder:
                 self.processes.setdefault(pid, facts | {"first_seen": time.time(), "gone": None})[
                     "last_seen"
                 ] = before
+                if "disks" in self.extras and not self.processes[pid].get("copy"):
+                    self.processes[pid]["copy"] = disk_watch.copy_of(pid)
                 alive.add(pid)
             for pid, process in list(self.processes.items()):
                 if pid not in alive and process["gone"] is None:
@@ -1785,6 +1831,9 @@ class Recorder:
                 self.listing(draw, noun)
             self.order(draw, "host", host, "uncordon")
 
+    def flood(self, draw):
+        floods.flood_past_frozen_leaders(self, draw)
+
     # The whole run
 
     def come_to_rest(self, draw):
@@ -1836,6 +1885,7 @@ class Recorder:
                 )
             steps = (own := self.own_record(pid)) and own.last_access > rest["began"] - 1
             rest["processes"].append(process | {"replay": verdict, "steps": bool(steps)})
+        disk_watch.check_copies(self)
         newest = max(event["id"] for events in rest["events"].values() for event in events)
         within(
             40,
@@ -1854,6 +1904,8 @@ class Recorder:
             self.park()
         self.spawn(self.watch_processes)
         self.spawn(self.watch_patches)
+        if "disks" in self.extras:
+            self.spawn(disk_watch.watch_marks, self)
         for _ in range(POPULATION):
             self.create(draw)
         self.remember_disks(draw)
@@ -1877,7 +1929,10 @@ class Recorder:
             self.spawn,
             [self.latecomer] * ("late_request" in self.extras),
         )
-        for extra, bring in (("real_vms", self.create_linux), ("enrolled", self.enrol_linux)):
+        if "flood" in self.extras:
+            clients.append(self.spawn(floods.flood_in_storms, self))
+        kinds = {"real_vms": self.create_linux}
+        for extra, bring in (kinds | dict.fromkeys(("enrolled", "first_moves"), self.enrol_linux)).items():
             clients += [
                 self.spawn(self.keep_linux, bring) for _ in range(2 * (extra in self.extras))
             ]
@@ -1915,6 +1970,7 @@ class Recorder:
                 "life",
                 **facts,
                 runs=[[run.start, run.stop] for run in own.runs],
+                copy=seen.get("copy"),
                 **{key: seen[key] for key in ("mib", "last_seen", "gone")},
             )
         return [entry for entry in list(self.record) if entry["is"] != "page"]

@@ -5,6 +5,7 @@ import collections
 from tests.promises.history import (
     PENDING_S,
     History,
+    busy,
     completed,
     done,
     every_view,
@@ -13,7 +14,7 @@ from tests.promises.history import (
     standing,
 )
 from tests.promises.judging import RULES
-from tests.promises.rules import enrolments, guests, jobs, rolls
+from tests.promises.rules import disks, enrolments, guests, jobs, moves, reports, rolls, writes
 
 LIES = collections.defaultdict(list)
 
@@ -535,6 +536,91 @@ lie(enrolments.an_enrolment_takes_only_its_domain)(
     )
 )
 
+lie(writes.a_busy_refusal_changes_nothing)(
+    lambda h: ((c, {"status": 503, "answer": {"busy": True}}) for c in h.calls["tag"] if done(c))
+)
+lie(writes.a_stop_is_always_let_in)(
+    lambda h: ((c, {"status": 503, "answer": {"busy": True}}) for c in h.calls["stop nothing"])
+)
+lie(250)(lambda h: ((c, {"status": 200}) for c in h.calls["tag"][::-1] if busy(c)))
+lie(250)(lambda h: ((c["value"], {"set": ["tag0=0"]}) for c in h.calls["tag"][::-1] if done(c)))
+lie(251)(
+    lambda h: (
+        (view.item, {"labels": []})
+        for uid in h.views["vm"]
+        for view in h.views["vm"][uid][-1:]
+        if h.calls["tag", uid]
+    )
+)
+lie(231)(lambda h: ((r, {"verdict": {"ok": False}}) for r in enrolments.readings_after_first_moves(h)))
+lie(252)(
+    lambda h: (
+        (domain, {"last_seen": move["ended_at"], "gone": move["ended_at"] + 0.01})
+        for domain, move, _ in enrolments.first_moves(h)
+        if move["state"] == "aborted"
+    )
+)
+lie(253)(
+    lambda h: (
+        (move, {"mode": "postcopy"})
+        for move in moves.planned_here(h)
+        if h.first_request(move["job"]).get("mode") == "hybrid"
+    )
+)
+lie(235)(
+    lambda h: (
+        (move, {"whole": False})
+        for move in h.moves.values()
+        if h.policy_of(move["vm"]).get("never_split")
+    )
+)
+lie(235)(
+    lambda h: (
+        (move, {"mode": "postcopy"})
+        for move in h.moves.values()
+        if "max_lost_ms" in h.policy_of(move["vm"])
+    )
+)
+lie(disks.saved_writes_are_kept)(lambda h: ((c["verdict"], {"ok": False}) for c in h.entries["copy"]))
+lie(disks.saved_writes_are_kept)(
+    lambda h: ((p["replay"], {"bad_blocks": 1}) for p in h.rest["processes"])
+)
+lie(disks.a_guest_runs_only_on_the_true_copy)(
+    lambda h: ((mark, {"state": "ARRIVING"}) for _, mark in disks.marks_in_use(h))
+)
+lie(disks.a_guest_runs_only_on_the_true_copy)(
+    lambda h: (
+        (mark, {"state": "CURRENT"}) for mark in h.entries["mark"] if mark["state"] == "SET_ASIDE"
+    )
+)
+lie(242)(lambda h: ((mark, {"state": "SET_ASIDE"}) for _, mark in disks.last_marks(h)))
+lie(243)(
+    lambda h: (
+        (mark, {"state": "LEAVING"}) for mark in h.entries["mark"] if mark["state"] == "SET_ASIDE"
+    )
+)
+lie(255)(lambda h: ((c["answer"], {"job_s": 1e6}) for c in reports.tables(h)))
+lie(255)(
+    lambda h: ((c["answer"]["moves"], {"ended": 0, "aborted": 0}) for c in reports.tables(h))
+)
+lie(255)(
+    lambda h: (
+        (phase, {"half_s": phase["last_s"] + 1})
+        for c in reports.tables(h)
+        for phase in c["answer"].get("phases", [])
+        if "last_s" in phase
+    )
+)
+lie(256)(
+    lambda h: (
+        (host["readiness"], {"findings": []})
+        for c in filter(done, h.calls["list readiness"])
+        for host in c["answer"]["items"]
+        if "readiness" in host and not host["reachable"]
+    )
+)
+lie(259)(lambda h: ((call, {"status": 200}) for call in h.calls["trespass"]))
+
 
 def is_caught(record, check, changes, honest):
     for _, (part, values) in zip(range(25), changes):
@@ -548,11 +634,12 @@ def is_caught(record, check, changes, honest):
     return False
 
 
-def try_all(records):
+def try_all(records, rows=None):
     """A rule that fails on an honest record has shown that it can. Several records give the rarer lies a place."""
     missed = 0
     for number, check, _ in sorted(RULES, key=lambda one: one[0]):
-        for index, changes in enumerate(LIES[check] or LIES[number], 1):
+        lies = (LIES[check] or LIES[number]) if not rows or number in rows else []
+        for index, changes in enumerate(lies, 1):
             verdict = "NOT caught"
             for record in records:
                 honest = set(check(history := History(record)))

@@ -218,6 +218,14 @@ def concerns_are_whole_and_ranked(h):
 
 @rule(75, beyond_the_store=True)
 def roles_hold(h):
-    for call in each(h, (c for c in h.entries["call"] if c["role"] != "admin" and c["status"])):
+    for call in each(h, (c for c in h.entries["call"] if c["role"] not in ("admin", "host") and c["status"])):
         if call["status"] != (401 if call["role"] == "nobody" else 403):
             yield "a token did more than its role allows", f"{call['role']} got {call['status']} for {call['path']}"
+
+
+@rule(259, beyond_the_store=True)
+def a_hosts_token_reaches_no_other_hosts_guest(h):
+    """Its controller must first find the guest, which may be gone or in a cell with no leader."""
+    for call in each(h, (c for c in h.calls["trespass"] if c["status"])):
+        if call["status"] not in (403, 404, 503):
+            yield "a host's token was not refused for another host's guest", f"{call['path']} got {call['status']} at {h.at(call['asked'])}"

@@ -2,7 +2,7 @@
 
 import math
 
-from tests.promises.history import done, every_view
+from tests.promises.history import done, every_view, ran
 from tests.promises.judging import each, rule
 
 NOTICED_S = 5  # an agent lists libvirt's domains every second
@@ -50,3 +50,42 @@ def an_enrolment_takes_only_its_domain(h):
         for item in each(h, (item for item in call["answer"]["items"] if "domain" in item)):
             if (item["host"], item["domain"]) != (call["value"]["hosts"], call["subject"]):
                 yield "an enrolment took another domain", f"{call['subject']} at {h.at(call['asked'])}: {item}"
+
+
+def first_moves(h):
+    """(the domain, its move, the process that the move made) for each hybrid move out of an enrolled QEMU."""
+    for domain in h.entries["domain"]:
+        for life in h.lives[domain["vm"]]:
+            move = life["generation"] == 2 and h.move_that_made(life)
+            if move and move["mode"] == "hybrid":
+                yield domain, move, life
+
+
+def readings_after_first_moves(h):
+    for _, _, life in first_moves(h):
+        for reading in h.entries["reading"] if ran(life) else []:
+            if reading["vm"] == life["vm"] and reading["time"] > life["runs"][0][0]:
+                yield reading
+
+
+@rule(231, beyond_the_store=True)
+def a_first_move_is_exact(h):
+    for reading in each(h, (r for r in readings_after_first_moves(h) if "error" not in r["verdict"])):
+        if not reading["verdict"]["ok"]:
+            yield "a VM gave back wrong data after a hybrid first move", f"{reading['vm']} at {h.at(reading['time'])}: {reading['verdict']}"
+
+
+@rule(252, beyond_the_store=True)
+def a_first_move_that_is_given_up_costs_no_domain(h):
+    for domain, move, _ in first_moves(h):
+        if move["state"] != "aborted" or not h.counted() or not (gone := domain["gone"]):
+            continue
+        name = domain["vm"]
+        arrivals = [life for life in h.lives[name] if life["incoming"] and life["created"] < gone]
+        if not (
+            any((h.move_that_made(life) or {}).get("state") != "aborted" for life in arrivals)
+            or domain.get("destroyed", math.inf) < gone
+            or h.reboots(domain["host"], domain["last_seen"], gone)
+            or h.deletion_asked(name, gone)
+        ):
+            yield "a domain ended though each of its moves was aborted", f"{name} on {domain['host']} at {h.at(gone)}"

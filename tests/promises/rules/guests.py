@@ -74,6 +74,8 @@ def a_guest_keeps_its_facts(h):
         item = dict(view.item)
         if between(h.calls["label", uid], 0, view.answered):  # P95 judges that label
             item["labels"] = [one for one in item.get("labels", []) if not one.startswith("mark=")]
+        if between(h.calls["tag", uid], 0, view.answered):  # and P250 those
+            item["labels"] = [one for one in item.get("labels", []) if not one.startswith("tag")]
         if any(
             item.get(key) != request.get(key)
             for key in ("id", "memory_mib", "vcpus", "labels", "anti_affinity", "host_selector")
@@ -209,6 +211,17 @@ def is_only_in_a_backup(h, first, view):
     )
 
 
+def rested_on_a_doubtful_word(h, name, first, view):
+    """A live host may have been called dead. Or a dead one was, and a restored store can't know that."""
+    declarations = list(h.declarations(name, first.answered))
+    if not all(map(h.was_off_throughout, declarations)):
+        return True
+    is_restored = any(
+        first.asked < loss["ended"] and loss["began"] < view.answered for loss in h.entries["loss"]
+    )
+    return bool(declarations) and is_restored and view.item["state"] == "presumed_lost"
+
+
 @rule(30, beyond_the_store=True)
 def lost_is_true_and_final(h):
     for uid, views in h.views["vm"].items():
@@ -228,7 +241,7 @@ def lost_is_true_and_final(h):
         for first, view in after_first(views, lambda vm: vm["state"] == "lost"):
             if (
                 view.item["state"] not in ("lost", "deleting")
-                and not h.called_dead(name, first.answered)
+                and not rested_on_a_doubtful_word(h, name, first, view)
                 and not h.deletion_asked(name, view.answered)
                 and not is_only_in_a_backup(h, first, view)
             ):

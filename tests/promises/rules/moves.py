@@ -164,3 +164,30 @@ def a_move_is_whole_only_where_it_may_be(h):
             yield "a move by pure post-copy is shown as whole", example
         if move.get("blocked_vcpus"):
             yield "a guest that is shown as whole waits for a page", example
+
+
+def planned_here(h):
+    """The moves of the jobs that this store was given. A relearned move may lack some facts."""
+    for move in h.moves.values():
+        if h.views["job"].get(job := move.get("job")) and h.submitted(job) > h.start:
+            yield move
+
+
+@rule(235)
+def an_owners_limit_is_kept(h):
+    for move in planned_here(h):
+        policy, example = h.policy_of(move["vm"]), f"{move['id']} of {move['vm']}"
+        if not {"never_split", "max_lost_ms"} & set(policy) or not h.counted():
+            continue
+        if move["mode"] != "hybrid":
+            yield "a guest with a limit was moved by pure post-copy", example
+        if policy.get("never_split") and move["state"] == "completed" and not move.get("whole"):
+            yield "a guest that may never be split did not arrive whole", example
+
+
+@rule(253)
+def a_job_that_names_hybrid_mode_gets_it(h):
+    for move in planned_here(h):
+        if h.first_request(move["job"]).get("mode") == "hybrid" and move["state"] == "completed":
+            if h.counted() and move["mode"] != "hybrid":
+                yield "a job that named hybrid mode made a move by pure post-copy", f"{move['id']} of {move['vm']}"
