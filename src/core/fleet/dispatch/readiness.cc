@@ -10,6 +10,7 @@
 #include "core/fleet/model/storage.h"
 #include "core/fleet/model/unknown_domains.h"
 #include "core/fleet/status/views.h"
+#include "wire/dirty_log.h"
 
 namespace ferry::fleet {
 namespace {
@@ -137,7 +138,8 @@ class Assessor {
   void check_move(const Host& host, const UnknownDomain& domain) {
     const wire::VmSpec spec = running_spec_of(model_, host, domain);
     note(Finding::unmovable, domain.name(), domain.inspection().unmovable());
-    const bool has_log = host.report->hypervisor().has_dirty_log();
+    const auto& offers = host.report->hypervisor().offers();
+    const bool has_log = std::ranges::count(offers, wire::kDirtyLog) > 0;
     check_destinations(host, domain.name(), spec, treatment_of(model_.rules(), spec),
                        has_log ? "" : "its QEMU has no dirty log that Ferry can trust");
   }

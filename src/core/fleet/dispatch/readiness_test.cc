@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/fleet/testing/rig.h"
+#include "wire/dirty_log.h"
 
 namespace ferry::fleet::testing {
 namespace {
@@ -16,7 +17,7 @@ class ReadinessReport : public ::testing::Test {
     uint64_t local_id = kShared;
     for (auto& [name, host] : rig.hosts.hosts) {
       host.self.mutable_hypervisor()->set_qemu_version("7.2.19");
-      host.self.mutable_hypervisor()->set_has_dirty_log(true);
+      host.self.mutable_hypervisor()->add_offers(wire::kDirtyLog);
       wire::Census::Storage& shared = *host.self.mutable_census()->add_storage();
       shared.set_folder("/nfs/");
       shared.set_id(kShared);
@@ -106,7 +107,7 @@ TEST_F(ReadinessReport, OnlyOneOfTwoDomainsWithOneNameCanBeEnrolled) {
 
 TEST_F(ReadinessReport, ASplitIsForetoldBeforeTheEnrolment) {
   start_domain("fit");
-  rig.hosts["r0h0"].self.mutable_hypervisor()->set_has_dirty_log(false);
+  rig.hosts["r0h0"].self.mutable_hypervisor()->clear_offers();
   EXPECT_THAT(findings(), ElementsAre("would_be_split fit", "not_enrolled "));
 }
 
