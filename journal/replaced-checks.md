@@ -625,18 +625,18 @@ The form `late_list` of `test_it_arrives_byte_for_byte` slowed QEMU's log, and i
 **Independent check, by reading: as strict.** Only the way of setting the scene changed, and no assertion or limit.
 ## The modes of moves between stock hosts
 `./dev stock` demanded post-copy for a guest with `svm`, and for a later move between hosts that are not qualified, or left that move out.
-Those moves now [go by QEMU's dirty log](logged-moves.md), so it demands hybrid mode, and makes every move on both releases. Its cuts and its checks of the guest are the same. This has had no independent check yet.
+Those moves now [go by QEMU's dirty log](logged-moves.md), so it demands hybrid mode, and makes every move on both releases. Its cuts and its checks of the guest are the same.
 ## Four checks of VMs that can't move in hybrid mode
 `test_hybrid_mode_is_refused_where_writes_cannot_be_tracked`, `test_on_an_old_kernel_a_move_that_names_no_mode_is_pure_postcopy_and_says_why`, `vm_that_can_run_vms_goes_by_hybrid` and `plan_forecasts_a_mode_that_a_vm_cannot_get` each need a VM whose writes nothing can track.
-Where the installed QEMU is 10, their VMs had come to have [QEMU's dirty log](logged-moves.md). Each VM now has two vCPUs on two NUMA nodes, which no emulator's log serves. No assertion or limit changed. This has had no independent check yet.
+Where the installed QEMU is 10, their VMs had come to have [QEMU's dirty log](logged-moves.md). Each VM now has two vCPUs on two NUMA nodes, which no emulator's log serves. No assertion or limit changed.
 ## A move while the storage is full
 `vm_that_arrives_with_a_disk_error_never_runs` gave `ferry migrate` 30 s to succeed while the storage was still full. If the destination reported the VM as stopped before the job ended, the job rightly waited for a cure, and the scene failed. It did so once, after a split of 1.1 s on a very busy machine.
-The move must now complete within those 30 s, and the job must succeed once there is room. The check of the VM is the same. This has had no independent check yet.
+The move must now complete within those 30 s, and the job must succeed once there is room. The check of the VM is the same.
 ## A snapshot between the pin and the lock
-`snapshot_between_pin_and_lock` was expected to fail for a snapshot that took effect and yet failed. That check is now its case `answer`, as it was. The case with no argument demands that the definition's file names the overlay. This has had no independent check yet.
+`snapshot_between_pin_and_lock` was expected to fail for a snapshot that took effect and yet failed. That check is now its case `answer`, as it was. The case with no argument demands that the definition's file names the overlay.
 ## A prepared move and an old store
 `AParkedMoveThatWasCalledAbortedIsNotLetGoFromAnOldStore` demanded that a new leader aborts every prepared move, since the last might have called it aborted. It now demands that of a move that 0.4 planned.
-For the others, `prepared_moves_test.cc` gives the move up, loses that write, and demands that it never completes if it was shown as aborted. This has had no independent check yet.
+For the others, `prepared_moves_test.cc` gives the move up, loses that write, and demands that it never completes if it was shown as aborted.
 ## The bound on later passes
 [The rule for a handover](when-to-hand-over.md) changed P186 and Q6 on purpose, and two unit tests with them.
 - `Passes.SendAtMostHalfOfTheDataAgain` keeps its steps and assertions, but its move is now in a hurry, where that bound still holds.
@@ -647,7 +647,7 @@ For the others, `prepared_moves_test.cc` gives the move up, loses that write, an
 - The second is **not as strict, and is not accepted.** The old check fixed the number of passes. The new one allows 3 to 14, so the old code passes it too. Time is fake there, so it should demand the exact number.
 - The simulator's check of a slow source stays as it is. Seed 143 shows passes that gain nothing, so the rule must change.
 
-**What followed,** which has had no independent check yet. Two new tests hold the real `Precopy` to an exact number of passes, and the old code gives three in both:
+**What followed.** Two new tests hold the real `Precopy` to an exact number of passes, and the old code gives three in both:
 `Precopy.MakesAsManyHinderedPassesAsFitInEightTimesTheData` without digests, and `ExcusedPass.IsMadeAgainUntilTheSweepsHaveSentEightTimesTheData` with them.
 `Passes.OneThatWasHinderedIsMadeAgainButNotForEver` stays beside them, to show that a `Source` tells the rule of an outage. It now demands exactly five passes, where the old code makes three.
 Two new tests of the leader's turns failed at their first run, since they charged 5 ms for each packet of a few pages. They now charge 0.2 ms for each page, and demand the same counts.
@@ -655,8 +655,30 @@ Two new tests of the leader's turns failed at their first run, since they charge
 ## A restore that the leader allows
 `saved_vm_cannot_be_restored deleted` needs a refused restore, which a restore with no enrolment no longer is. It now evacuates the host first, and demands all that it did.
 The case with no argument, and `twin enrolled`, are no longer expected to fail. `enrolled plugged` and `file damaged` are new. Each case now waits, before its save, until the definition names `ferry-emulator`.
-A model that did not write the first change has read it, and found it as strict. The wait has had no independent check yet.
+A model that did not write the first change has read it, and found it as strict.
 
 ## Operations that need an orchestrator
 `test_the_tests_above_used_every_operation` leaves out `release`, `offer`, `approve` and `refuse`, which need a real VM. `orchestrator_is_not_asked` uses each, and holds its answer to the same schema.
-The unit tests' model of a host no longer says "safe to reboot" while its census lists a domain, which no agent does. Neither change has had an independent check yet.
+The unit tests' model of a host no longer says "safe to reboot" while its census lists a domain, which no agent does.
+
+## A review of the tests changed with the features of 0.5
+An independent check, by a model, read every changed or deleted line of an existing test, scenario or checker since `3ba5b251`. It ran none of them. No scenario's file changed.
+
+| the check | verdict |
+| --- | --- |
+| `AParkedMoveThatWasCalledAbortedIsNotLetGoFromAnOldStore` | As strict. It demands the same of a move that 0.4 planned. The three new tests that lose the abort's write each demand an exact state, and that an aborted move never moved its guest. |
+| `Passes.OneThatWasHinderedIsMadeAgainButNotForEver`, and the two new tests of the bound | As strict, and now accepted. Each demands an exact count, which the old code misses. |
+| `LeadersTurns`, `writers_share_a_narrow_uplink` | New with their feature, so nothing was lost. |
+| `saved_vm_cannot_be_restored` | Stricter. Its new wait comes before the save, and fails if it runs out. Two expected failures must now pass. |
+| `snapshot_between_pin_and_lock` | Stricter. The old verdict is the form `answer`, word for word, and the plain form is a new demand. |
+| `test_the_tests_above_used_every_operation` | As strict. The four operations that it leaves out are new, and `orchestrator_is_not_asked` validates a successful answer of each. |
+| the unit tests' model of a host | Truer to the agent. No assertion changed with it. |
+| `vm_that_arrives_with_a_disk_error_never_runs` | As strict, and the old form was wrong: P88 forbids a job to complete while its guest is sick. The move still has 30 s and the cure 15 s, and the job must then complete. |
+| `refusal_lets_an_enrolment_be_repeated` | As strict, with another name that is refused. |
+| four tests whose VM must move by post-copy, in `test_real_vms`, `test_linux_fleet`, `vm_that_can_run_vms_goes_by_hybrid` and `plan_forecasts_a_mode_that_a_vm_cannot_get` | As strict. Their VM now has two NUMA nodes, so that no log serves it, and their assertions are the same. They had not been listed here. |
+| `second_move_of_a_grown_guest_crawls` | Its limits and workload are the same, but it now runs with no other test beside it, in the stage `rates`. It still finds its bug, which took minutes on an idle link. |
+| the scheduler of scenarios, and the runner of many machines | Only the order of the runs and the waits after a job's time limit changed. Each run is judged as before. |
+| the lab's client, which repeats a change that every controller refused as `busy` | As strict. Any other refusal or silence still goes to its caller. |
+| the mutant `room-before-memory`, the count of a phone's links, the fuzzers, and the guest's tests | They follow the code, and demand the same or more. |
+| `./dev stock` | Its moves are stricter, since none is left out. But **`nest` is weaker on a qualified host:** post-copy proved that the kernel's tracker was not used for a VM with `svm`, and hybrid mode does not. `vm_that_can_run_vms_goes_by_hybrid` and `test_logged_moves` still prove that, under emulation. `nest` now also demands that the VM offers QEMU's log, but it has not been run since. |
+| the rules of `./dev promises` | The mend for P169 and the narrower excuse for P19 are sound. The excuse for P30 covered every loss after any declaration of death. It now needs a host that may have been live, or a store that went back. |

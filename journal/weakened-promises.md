@@ -12,7 +12,7 @@ That list's Q1 to Q103 were not in the project, and are now [details.md](../test
 | | **Weakened** | |
 | 1 | P68 excuses a rack's silence | Stands, since a roll must not halt for a switch. |
 | 2 | P69 did not count a guest that the roll never touched | [Fixed](bugs/jobs-roll-does-not-count-a-death.md). |
-| 3 | P84: firmware that silences its rack reached two racks | [Fixed](bugs/rolls-firmware-that-silences-a-rack-reaches-two.md) for a canary. Firmware that does so only after its canary has passed [reaches no further rack](bugs/rolls-late-firmware-silences-more-racks.md) once two are silent. Those that had it by then can be more than the two of Q89, and no roll can prevent that. |
+| 3 | P84: firmware that silences its rack reached two racks | [Fixed](bugs/rolls-firmware-that-silences-a-rack-reaches-two.md) for a canary. Firmware that does so only after its canary has passed [reaches no further rack](bugs/rolls-late-firmware-silences-more-racks.md) once two are silent. Those that had it by then can be more than the two that Q89 promised, and no roll can prevent that. So Q89 now promises only the former, which is weaker. |
 | 4 | P85 excuses a veto, and a rack that stays silent | Stands. A veto comes before the patch. A silent canary proves nothing, and a roll does not end without its silent hosts. |
 | 5 | P128: one member's word was taken | [Fixed](bugs/store-one-members-word.md). |
 | 6 | P60, P88: a roll completed with a dead guest | Fixed, as 2. |

@@ -6,6 +6,7 @@ import threading
 import time
 
 WRITES = 168
+TRIES = 4
 KEYS = 12  # for each guest
 
 
@@ -24,13 +25,18 @@ def flood(recorder, draw, via, meanwhile=contextlib.nullcontext):
     requests += [(0.2, "stop nothing", path, None, None) for path in stops]
     ready, go = threading.Barrier(len(requests) + 1), threading.Event()
 
-    def send(draw, delay_s, *request):
+    def send(draw, delay_s, op, path, subject, body):
         time.sleep(draw.random())
         recorder.exchange(via, "GET", "/healthz", None, {}, 2)
         ready.wait()
         go.wait()
         time.sleep(delay_s)
-        recorder.call(draw, *request, via=via)
+        for _ in range(TRIES if op == "tag" else 1):
+            if recorder.call(draw, op, path, subject, body, via=via)["status"] != 503:
+                break
+            if op == "tag":  # a new value, so that each try can be judged by itself
+                body = {"set": [f"{body['set'][0].split('=')[0]}={next(recorder.serial)}"]}
+                time.sleep(1 + draw.random())
 
     threads = [recorder.spawn(send, *request) for request in requests]
     ready.wait()

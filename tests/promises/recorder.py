@@ -577,7 +577,10 @@ class Recorder:
                 self.follow(draw, job, 45, 0.02)
             return
         records = [self.own_record(pid) for pid, p in self.living().items() if p["vm"] == name]
-        if any(own and own.incoming and own.runs and own.runs[0].start < reading["time"] for own in records):
+        if any(
+            own and own.incoming and own.runs and own.runs[0].start < reading["time"]
+            for own in records
+        ):
             self.delete(draw, vm)
 
     def create_linux(self, draw, guest, labels, has_ended):
@@ -720,6 +723,8 @@ class Recorder:
                     if h["cell"] == vm["cell"] and h["state"] == "in_service"
                 ]
                 request = {"kind": "migrate", "vm": vm["id"]}
+                if self.mode == "hybrid" and draw.random() < 0.2:
+                    request["mode"] = "hybrid"
                 request |= draw.choice(
                     [
                         {},
@@ -1932,7 +1937,9 @@ class Recorder:
         if "flood" in self.extras:
             clients.append(self.spawn(floods.flood_in_storms, self))
         kinds = {"real_vms": self.create_linux}
-        for extra, bring in (kinds | dict.fromkeys(("enrolled", "first_moves"), self.enrol_linux)).items():
+        for extra, bring in (
+            kinds | dict.fromkeys(("enrolled", "first_moves"), self.enrol_linux)
+        ).items():
             clients += [
                 self.spawn(self.keep_linux, bring) for _ in range(2 * (extra in self.extras))
             ]

@@ -552,7 +552,9 @@ lie(251)(
         if h.calls["tag", uid]
     )
 )
-lie(231)(lambda h: ((r, {"verdict": {"ok": False}}) for r in enrolments.readings_after_first_moves(h)))
+lie(231)(
+    lambda h: ((r, {"verdict": {"ok": False}}) for r in enrolments.readings_after_first_moves(h))
+)
 lie(252)(
     lambda h: (
         (domain, {"last_seen": move["ended_at"], "gone": move["ended_at"] + 0.01})
@@ -581,7 +583,9 @@ lie(235)(
         if "max_lost_ms" in h.policy_of(move["vm"])
     )
 )
-lie(disks.saved_writes_are_kept)(lambda h: ((c["verdict"], {"ok": False}) for c in h.entries["copy"]))
+lie(disks.saved_writes_are_kept)(
+    lambda h: ((c["verdict"], {"ok": False}) for c in h.entries["copy"])
+)
 lie(disks.saved_writes_are_kept)(
     lambda h: ((p["replay"], {"bad_blocks": 1}) for p in h.rest["processes"])
 )
@@ -600,9 +604,7 @@ lie(243)(
     )
 )
 lie(255)(lambda h: ((c["answer"], {"job_s": 1e6}) for c in reports.tables(h)))
-lie(255)(
-    lambda h: ((c["answer"]["moves"], {"ended": 0, "aborted": 0}) for c in reports.tables(h))
-)
+lie(255)(lambda h: ((c["answer"]["moves"], {"ended": 0, "aborted": 0}) for c in reports.tables(h)))
 lie(255)(
     lambda h: (
         (phase, {"half_s": phase["last_s"] + 1})

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Makes 22 runs that together use every scene, five at a time, and then judges them together.
+# Makes 26 runs that together use every scene, five at a time, and then judges them together.
 # usage: tests/promises/whole_check.sh NUMBER FOLDER, after ./dev build programs
 # Each NUMBER gives other seeds. FOLDER gets the records and the logs.
 set -euo pipefail
@@ -46,6 +46,10 @@ done <<'RUNS'
 103 postcopy lost_store,kept_cordon,dead_agent
 104 hybrid defaults,dead_agent,dead_source --without declare_dead
 105 hybrid defaults,kept_cordon,dead_agent
+20 hybrid defaults,first_moves
+21 hybrid defaults,disks,limits,flood
+22 postcopy disks,lost_store
+23 postcopy defaults,flood,lost_store
 RUNS
 wait
 /usr/bin/python3 -m tests.promises --judge "$folder"/*.gz

@@ -48,6 +48,8 @@ def nest(rig):
     print(rig.ferry("vm", "create", "nest", "--domain", xml, "--host", "h1"), flush=True)
     guest.await_boot()
     guest.serve()
+    # Where the kernel tracks a VM, its host decides on the mode, and the key is absent.
+    until(lambda: rig.ask("vm", "show", "nest").get("no_hybrid") == "", "it to offer QEMU's log")
     guest.evacuate_through_a_cut("h1", "h2", "hybrid", names_mode=False)
     guest.check()
     guest.delete()

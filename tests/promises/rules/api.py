@@ -218,7 +218,9 @@ def concerns_are_whole_and_ranked(h):
 
 @rule(75, beyond_the_store=True)
 def roles_hold(h):
-    for call in each(h, (c for c in h.entries["call"] if c["role"] not in ("admin", "host") and c["status"])):
+    for call in each(
+        h, (c for c in h.entries["call"] if c["role"] not in ("admin", "host") and c["status"])
+    ):
         if call["status"] != (401 if call["role"] == "nobody" else 403):
             yield "a token did more than its role allows", f"{call['role']} got {call['status']} for {call['path']}"
 

@@ -70,7 +70,9 @@ def readings_after_first_moves(h):
 
 @rule(231, beyond_the_store=True)
 def a_first_move_is_exact(h):
-    for reading in each(h, (r for r in readings_after_first_moves(h) if "error" not in r["verdict"])):
+    for reading in each(
+        h, (r for r in readings_after_first_moves(h) if "error" not in r["verdict"])
+    ):
         if not reading["verdict"]["ok"]:
             yield "a VM gave back wrong data after a hybrid first move", f"{reading['vm']} at {h.at(reading['time'])}: {reading['verdict']}"
 

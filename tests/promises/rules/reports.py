@@ -35,7 +35,10 @@ def a_jobs_times_add_up(h):
         end = h.end_of(job)
         if end and end.answered < call["asked"] and "mixed" not in h.fleet["extras"]:
             moved = end.item["vms"].get("moved", 0)
-            if not table["has_ended"] or table["moves"]["ended"] - table["moves"]["aborted"] < moved:
+            if (
+                not table["has_ended"]
+                or table["moves"]["ended"] - table["moves"]["aborted"] < moved
+            ):
                 yield "the table of an ended job lacks its end, or some of its moves", f"{example}: {table['moves']}, of {moved}"
 
 
@@ -47,5 +50,7 @@ def a_host_that_cannot_be_emptied_is_not_ready(h):
             yield "the report of readiness lacks a host", f"{call['via']} at {h.at(call['asked'])}"
         for host in (host for host in hosts if "readiness" in host):
             is_blocked = any(one["blocks"] for one in host["readiness"].get("findings", []))
-            if not is_blocked and (not host["reachable"] or host["state"] in ("dead", "quarantined")):
+            if not is_blocked and (
+                not host["reachable"] or host["state"] in ("dead", "quarantined")
+            ):
                 yield "a host that is silent, dead or quarantined is called ready", f"{host['id']} is {host['state']} at {h.at(call['asked'])}"
