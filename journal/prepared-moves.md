@@ -7,6 +7,9 @@ The reason was that `aborted` is final. A leader called such a move aborted with
 
 **The gain is not yet measured.** Those moves were 0.5% of all, and some of that fall was the election itself.
 
+**How it was tried.** The simulator's 20,000 seeds and 5,000 with restores found nothing against it. [On real processes](../tests/integration/test_prepared_moves.py), a prepared move outlasts two leaders, and one that is given up while its hosts are frozen stays so.
+A leader of 0.4 aborts it as before, and the job goes on.
+
 | option | why not |
 | --- | --- |
 | Trust the record if the store has the same id | A store on old disks keeps its id. |

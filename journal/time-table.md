@@ -5,7 +5,8 @@
 **The problem.** Only the lab could say [where the time goes](where-the-time-goes.md), from every agent's log. An operator could not pick out a slow host unless it had under a fifth of its speed.
 With one destination at 90 of 400 Mbit/s, its move took 17 s of a job's 22, and the dashboard was green. No view had a move's rate, and `preparing` covered both waiting and copying.
 
-**Its cost and its accuracy are not yet measured.** The sizes below are estimates.
+**Its cost is not yet measured,** and the sizes below are estimates. In [one job across two cells](../tests/integration/test_time_table.py), its phases agree with the lab's to within 2 s, and it names the host that has a quarter of its speed.
+On a job's page the table first stood above the moves in flight. The dashboard's test then took its row "paused by a fault" for a paused move, as an operator might, so it now comes last.
 
 ## Where the figures live
 | option | why not |

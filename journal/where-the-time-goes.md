@@ -140,7 +140,7 @@ This is what `./dev lab time` printed, in its first use on real machines. It tak
 | vm605 | 570.9 | 578.7 |
 
 At the time limit the job goes on. `ShareRunner.run` waits only until its own hosts are idle, measures plain TCP for 15 s, and then takes stock. These five moves reached their destinations within that time.
-The operator should stop the job at its limit, and every share should wait until the whole fleet is at rest. That is not yet mended, and the run was not repeated.
+The operator should stop the job at its limit, and every share should wait until the whole fleet is at rest. The lab now does both. The run was not repeated.
 
 ### Why the last ones were last
 **In both runs the last hosts were on machines that lost about 60% of their cores,** and Ferry used a small part of what those could still send.

@@ -20,3 +20,5 @@ A trial starts from the better of two windows of a second, and each added move m
 One that fails is repeated after 5 s, and then ever more rarely. A guest that writes over a quarter of its share halves the places. Jobs in post-copy mode keep the old count.
 
 **What it costs.** A full uplink has four calm pre-copies instead of two or three during each trial, and until those end.
+
+**A wrong first version** began each trial from the number of moves that were under way. After a failed trial those were still that trial's, so each failure doubled them, and a full uplink had twelve. Its first test found that.

@@ -84,7 +84,7 @@ A rack of hosts at a quarter of the speed was emptied in 64 s instead of 93, und
 | --- | --- |
 | [the hosts of a slow rack first](experiments/slow-racks-first.patch) | It gained 0 to 6%. A roll stays in the racks that have patched room, so it often learns late that another is slow. Two hosts of each rack should go early. |
 | more destinations for a source whose link is half idle | The next guest would get only the rest of the link, and the leader does not know which guests are heavy writers. |
-| a prepared move outlasts an election | Its leader may have called it aborted without either host's word, in a write that the store lost. Waiting for that word would hold room and places for as long as a cut lasts. Such a move has copied nothing, and they were 0.5% of the moves of 6,000 hosts. |
+| a prepared move outlasts an election ([built since](prepared-moves.md)) | Its leader may have called it aborted without either host's word, in a write that the store lost. Waiting for that word would hold room and places for as long as a cut lasts. Such a move has copied nothing, and they were 0.5% of the moves of 6,000 hosts. |
 
 ## Trying to break it
 - **One kind's proof counted for another.** With no canaries, a roll widened onto hardware that no guest had tried, and an empty soak counted as proof too.
