@@ -34,7 +34,7 @@ That and the manager's other private methods tie the package to one release of N
 | A refused resume raised an ordinary error. | The instance went to ERROR. | It stays suspended. |
 | The end of a rescue used the XML that Nova had kept. | That names `ferry-emulator`, which refuses a start that nobody awaits. | The driver takes that out. |
 
-**Why CI does not run it.** The ten scenes took 45 to 125 s each on a machine with a load above 200, three at a time. That is too near five minutes, and the packages must be fetched and unpacked first.
+**Why CI does not run it.** Each of the ten scenes has passed, one to three times, in 58 to 252 s on a machine with a load above 200. That shows neither that they are steady nor that they fit into five minutes.
 
 ## A token for one host
 The leader judges it, as part of the command, since a guest may move between a controller's look and the command. It can read all that a viewer can.
