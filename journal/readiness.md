@@ -2,7 +2,7 @@
 
 ## The problem
 Of 26 shapes of VM, 15 failed, and `ferry enrol --dry-run` had passed 13 of those. One VM with a local disk stalled a roll through 51 aborted moves.
-The gain and the cost of everything here are not yet measured.
+Now the same roll patches the other hosts. The host of a VM with a local disk holds its place for 35 s, through 10 aborted moves (one run, on a machine with a load of 300).
 
 ## When a refusal is lasting
 | option | why not, or why |
@@ -11,7 +11,15 @@ The gain and the cost of everything here are not yet measured.
 | Three failures | The first three tries take about 2 s, so a restart of libvirtd could have a VM shut down. |
 | **Three failures to start or load, over 30 s** | It needs nothing of agents. Each of those hosts is then left out, so that a fault of one host is not taken for the guest's. |
 
-Five hosts speak for a cell, or a guest would be tried on hundreds. A host whose patch is on trial does not count among those five.
+Five hosts speak for a cell, or a guest would be tried on hundreds.
+
+The first design followed the policy after those 30 s, and left out any host that had failed. A review found two faults in that:
+
+- **A bad patch could hide.** A canary that refused its only two guests was left out for them, so no guest suited it, and it would have passed empty. A policy could then have shut those guests down for the same patch.
+  Now nothing is left out until a sound host has failed too: one that lacks the patch, or that runs a guest with a proven one. Only such hosts count among the five.
+- **An outage looked lasting.** The simulator's seed 7054 fills a disk for 35 s, and the job gave up. Storage behind a switch may be away for 180 s.
+  Now the host gives up its place after 30 s, but the policy waits for four minutes, with a try after each doubling of the time. Only a local disk, which the census shows, decides after 30 s.
+
 The evidence belongs to one job, so that an operator who has mended the cause need not wait. It is not stored: a new leader learns it again in 30 s.
 
 A roll still follows policies only once its other work is done, since that work may make room. So a skipped host is known late.
@@ -34,8 +42,26 @@ The start is a command of its own, since a patch command runs while its host is 
 
 The inspection calls the functions that an enrolment and a move's regular look call. It leaves out those that need QEMU's monitor, since libvirt taints a domain for good at the first such command.
 
-A move proves that storage is shared by a lock on each disk, which takes a pair of hosts. The report compares an id of each folder instead, which can be wrong both ways, so no plan rests on it.
-It has one other use: a guest with a disk in a local folder that no other host has does not count against a patched destination. Three such guests would otherwise fail a sound canary, and halt the roll.
+A move proves that storage is shared by a lock on each disk, which takes a pair of hosts. The report compares an id of each folder instead, which can be wrong both ways, so it is only a sign.
+
+## Local disks and the canary
+Three failed starts in a row fail a patched host, and a host's three VMs with local disks would do that to a sound canary.
+
+| option | why not, or why |
+| --- | --- |
+| Don't count such a VM's failures | This was the first design. But the sign may be wrong: a host may serve its folder to others, and a patch may have unmounted it. The evidence against that patch would be thrown away. |
+| Never move such a VM | A wrong sign would then keep a VM from moving that used to, and its policy might shut it down. |
+| **Send it to no host that a roll has patched** | Every failure counts, as it always did. Other hosts may still try it. |
+
+The sign must hold on a host whose patch is not in doubt, and no host may mount that path from a server. So in a cell of two hosts such VMs still fail the canary.
+So do three VMs that fail for a cause that no census shows. Both halt the roll, which is the safe side.
+
+## What the first runs found
+- The agent dropped its host's storage from each census, so the report found no local disk. The leader's tests had made their own censuses.
+- The report foretold no split before an enrolment, passed two domains of one name, and kept its verdicts for ever if an inspection hung.
+- Four odd names, with quotes, a comma, Chinese letters and 99 bytes, went through enrolment, three moves, agents' crashes, a managed save, a restart, a release and two migrations by libvirt. One had a TPM.
+- **Not explained:** in one of nine rolls of real VMs, with a soak of 2 s, a leader's crash and a load of 300, the roll ended by saying that no patched host had carried guests, though two could move.
+  Its events were not kept. A guess is that both guests' libvirt was slow to answer for those 2 s, so that none suited the canary.
 
 ## QEMU's namespace
 A list of harmless arguments would never be complete, since most options of QEMU can name a file. So a host accepts the whole namespace as one risk, or none of it.

@@ -22,10 +22,10 @@ wire::Machine needs_of(uint64_t number) {
   machine.add_needs(wire::feature(wire::kDomainType, "kvm"));
   machine.add_needs(
       wire::feature(wire::kMachineType, fmt::format("pc-{}", number % kMachineTypes)));
-  machine.add_needs(wire::feature(wire::kBridge, "tenants"));
+  machine.add_needs(wire::feature(wire::kBridge, number % 10 == 2 ? "rare" : "tenants"));
   machine.add_needs(wire::feature(wire::kFolder, "/shared/"));
   machine.mutable_cpu()->set_model(fmt::format("model-{}", number % kCpuModels));
-  std::string& with = *machine.mutable_cpu()->mutable_with() = number % 10 == 2 ? "rare" : "";
+  std::string& with = *machine.mutable_cpu()->mutable_with();
   for (int each = 0; each < kFeaturesBeyondAModel; ++each) {
     with += (with.empty() ? "" : " ") + feature_name(each);
   }

@@ -9,7 +9,7 @@ namespace ferry::bench {
 void give_libvirt(wire::Report& host);
 
 // The last digit of the number decides. 0 is refused, 1 has a disk in the local folder, 2 needs a
-// CPU feature that no host has, and the rest could move.
+// bridge that no host has, and the rest could move.
 void add_domain(wire::Report& host, uint64_t number);
 
 }  // namespace ferry::bench
