@@ -16,8 +16,7 @@ from tests.lab.timing.table import Table
 
 pytestmark = pytest.mark.parallel
 
-SLOW = "r0h0"
-EMPTIED = [SLOW, "r0h1", "r1h0", "r1h1"]
+EMPTIED = ["r0h0", "r0h1", "r1h0", "r1h1"]
 SCENARIO = {  # a sound host needs 3 s, and the slow one 11
     "fleet": {
         "racks": 2,
@@ -27,8 +26,17 @@ SCENARIO = {  # a sound host needs 3 s, and the slow one 11
         "host_link_mbit": 200,
     },
     "guests": [{"count": 8, "memory_mib": 32, "on": EMPTIED, "workload": {"pattern": "idle"}}],
-    "job": {"kind": "evacuate", "hosts": EMPTIED, "mode": "hybrid", "warmup_s": 0},
-    "faults": [{"when": {"at_s": 0}, "do": "slow", "target": SLOW, "mbit": 50, "for_s": 25}],
+    "job": {
+        "kind": "evacuate",
+        "hosts": EMPTIED,
+        "mode": "hybrid",
+        "max_per_host": 1,
+        "warmup_s": 0,
+    },
+    # The slow host's first move waits until the fault is in effect, and it has no other yet.
+    "faults": [
+        {"when": {"phase": "prepare"}, "do": "slow", "target": "source", "mbit": 50, "for_s": 25}
+    ],
     "timeout_s": 120,
 }
 # The lab goes by the agents' logs, and a leader by their reports, which come later.
@@ -44,6 +52,8 @@ def test_a_jobs_table_agrees_with_the_labs_across_two_cells(tmp_path: Path) -> N
     records = Records(kept)
     history = History(records)
     truth = hosts.read(history, records)
+    (fault,) = records.read("faults")
+    (slow_host,) = fault["targets"]
     (told,) = records.read("time_tables")
     created_at = history.job[-1]["job"]["created_at"]
     assert told["has_ended"] and "cells_left_out" not in told
@@ -68,12 +78,15 @@ def test_a_jobs_table_agrees_with_the_labs_across_two_cells(tmp_path: Path) -> N
     assert told["moves"]["aborted"] == sum(move.aborted for move in moves)
     copying_s = {move.migration.vm: move.copying_s for move in moves if move.completed}
     longest = told["longest_moves"][0]
-    assert longest["source"] == SLOW and longest["passes"] >= 1
+    assert longest["source"] == slow_host and longest["passes"] >= 1
     assert longest["copying_s"] == pytest.approx(copying_s[longest["vm"]], abs=LAG_S)
     mbit = statistics.median_low(move.mbit for move in moves if move.completed)
     assert mbit / 2 < told["moves"]["median_bytes_per_s"] * 8e-6 < mbit * 2
 
     name, *_, why = next(Table(history, truth).last_hosts())
-    assert (name, why.partition(":")[0]) == (SLOW, "slower moves")
-    assert (told["last_hosts"][0]["host"], told["last_hosts"][0]["why"]) == (SLOW, "slower moves")
-    assert (SLOW, "sends") in [(slow["host"], slow["way"]) for slow in told["slow_hosts"]]
+    assert (name, why.partition(":")[0]) == (slow_host, "slower moves")
+    assert (told["last_hosts"][0]["host"], told["last_hosts"][0]["why"]) == (
+        slow_host,
+        "slower moves",
+    )
+    assert (slow_host, "sends") in [(slow["host"], slow["way"]) for slow in told["slow_hosts"]]
