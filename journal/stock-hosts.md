@@ -122,3 +122,19 @@ At `2a3bc30c`, on a quieter machine, `./dev stock 13` passed `qualify` and `inst
 In the second run, 14 attempts were aborted besides the two of the copied disk. Twelve had timed out, or found that the guest did not answer its agent.
 Two followed such a timeout, and were refused with "this host already runs a domain of that name". The earlier waiting copy had probably yet to end. The next attempts worked.
 AppArmor refused nothing of Ferry's. After the move of `nest`, the package was installed again on the controller's machine, where `ferry-check-config` passed, and refused a file of tokens that only root could read.
+
+## Debian 12, with QEMU's dirty log
+*2027-01-10.* `./dev stock 12` **has not passed with moves by that log.** The machine had a load of 260 to 425 on 32 cores. Debian 13 was not run.
+At the usual priority the hosts' boots timed out. So the three emulators got four cores between them, at a raised priority.
+
+| step | result |
+| --- | --- |
+| `up`, `start`, `install` | passed. `up` took 176 s, and `start` 150 s. The doctor no longer warns of post-copy |
+| `enrol` | The guest was enrolled and checked. **Its move never began:** over 20 offers each missed the agent's limit of 5 s, by about 2 s where that was timed |
+| `nest` | **The step failed,** as the controller lost its store. Its job went on, and its eleventh attempt completed, in hybrid mode by QEMU 7.2's ballast, with a stall of 5.4 s. The guest's disk and memory checks went on, and found nothing wrong. Its client's keys were not read back |
+| `evacuate` | not reached |
+
+Of the nine aborted attempts whose reasons were read, two lost their leader. The others missed a limit of the agent's: in an offer, in the `Track` that starts the log, or, twice, in the stop. The guest ran on after each.
+
+**A lead.** Under QEMU 7.2, `Blocks::find` gives a `gpa2hva` and four `xp` for each mapped range, to compare samples of the RAM. An enrolled VM does that in each offer, and a started one as its log begins.
+That took most of the offer that was traced. A real host should need milliseconds, but blocks that are as at the last look need not be compared again.

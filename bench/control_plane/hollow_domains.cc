@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/units.h"
+#include "wire/dirty_log.h"
 #include "wire/machine.h"
 
 namespace ferry::bench {
@@ -38,7 +39,7 @@ void give_libvirt(wire::Report& host) {
   wire::Hypervisor& hypervisor = *host.mutable_hypervisor();
   hypervisor.set_qemu_version("10.0.2");
   hypervisor.set_kvm(true);
-  hypervisor.set_has_dirty_log(true);
+  hypervisor.add_offers(wire::kDirtyLog);
   hypervisor.add_offers(wire::feature(wire::kDomainType, "kvm"));
   hypervisor.add_offers(wire::feature(wire::kBridge, "tenants"));
   for (int each = 0; each < kMachineTypes; ++each) {
