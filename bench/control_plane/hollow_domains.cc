@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "wire/dirty_log.h"
+#include "wire/dirty_log.h"
 #include "wire/machine.h"
 
 namespace ferry::bench {
