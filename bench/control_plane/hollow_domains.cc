@@ -4,7 +4,6 @@
 
 #include "base/units.h"
 #include "wire/dirty_log.h"
-#include "wire/dirty_log.h"
 #include "wire/machine.h"
 
 namespace ferry::bench {
