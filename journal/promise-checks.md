@@ -790,3 +790,30 @@ Seed 281830 also broke P22 and P57, since a change of a job got 409 and was then
 | 286543 | `postcopy lost_store,kept_cordon,dead_agent` | 4,873 | 83 | 61 | held |
 | 286544 | `hybrid defaults,dead_agent,dead_source --without declare_dead` | 5,567 | 111 | 69 | held |
 | 286545 | `hybrid defaults,kept_cordon,dead_agent` | 5,008 | 61 | 62 | held |
+
+## The rules for 0.5, and their first runs
+A model that wrote none of the features added P250 to P261 to the list, 15 rules, and the scenes `first_moves`, `disks`, `limits` and `flood`. Each new rule caught each of its lies in one of these records.
+The narrower excuse for P30 was shown on two records that were doctored by hand, both of which the old excuse let pass.
+
+The runs were made while the features were being mended, on several builds, and with a load of about 300 on 32 cores. So they are short, and are no check of a release. No seed was repeated.
+
+| seed | mode and scenes | requests | handovers | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 626991 | `hybrid defaults,disks,flood,limits` | 2,050 | 22 | 23 | held, but the lab's pools had no room, so no guest had a disk |
+| 6545793 | `postcopy disks,lost_store` | 1,964 | 26 | 21 | the same |
+| 8730549 | `hybrid defaults,disks,limits,dead_source` | | | | stopped by hand, for that reason |
+| 361052 | `postcopy defaults,flood,lost_store` | 2,886 | 47 | 34 | held |
+| 7576279 | `hybrid defaults,disks,limits,dead_source` | 2,650 | 57 | 32 | held |
+| 3620267 | `hybrid defaults,first_moves` | 5,226 | 47 | 81 | held, with two first moves that completed and twelve that were aborted |
+| 5215531 | `postcopy disks,flood,lost_store,lone_image` | 4,822 | 46 | 39 | held |
+| 788249 | `hybrid defaults,mixed,policies` | 2,395 | 42 | 38 | held |
+| 1547128 | `hybrid defaults,first_moves,lost_store` | 3,580 | 66 | 58 | held, but no first move completed |
+| 908860271 | `postcopy defaults,old_store,wrong_cell` | 1,590 | 23 | 25 | held |
+| 908860276 | `hybrid many_jobs,long_hang` | | | | out of time at 375 s, since its first fault came only after 230 s |
+| 908860281 | `hybrid defaults,disks,limits,flood` | 3,132 | 35 | 24 | **broke P17** |
+
+**In seed 908860281, one controller's API answered nobody for about 70 s after a flood.** It led its cell throughout, and the other two answered. It had used 8% of a core, and held over 400 more descriptors than usual.
+So it was starved, and was probably working through the handshakes of clients that give up after 0.7 s and call again at once. That cause is not proven. If it is right, a controller that skipped
+the handshake of a client which has already left would recover sooner.
+
+**A review of the fixes** found one wrong answer. Hosts had begun to list their dirty log among their offers, while the report of readiness still read the old field. So it said that every domain outside Ferry would be split. That is fixed.

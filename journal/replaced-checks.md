@@ -681,4 +681,6 @@ An independent check, by a model, read every changed or deleted line of an exist
 | the lab's client, which repeats a change that every controller refused as `busy` | As strict. Any other refusal or silence still goes to its caller. |
 | the mutant `room-before-memory`, the count of a phone's links, the fuzzers, and the guest's tests | They follow the code, and demand the same or more. |
 | `./dev stock` | Its moves are stricter, since none is left out. But **`nest` is weaker on a qualified host:** post-copy proved that the kernel's tracker was not used for a VM with `svm`, and hybrid mode does not. `vm_that_can_run_vms_goes_by_hybrid` and `test_logged_moves` still prove that, under emulation. `nest` now also demands that the VM offers QEMU's log, but it has not been run since. |
+| `OutOfTurn.NoMessageFailsACheckAtAnyStepOfAMove` | As strict. It also sends the one new kind of message. |
+| `test_local_disks` and `test_time_table` | Both are new with their features, and changed after their first runs. The first's guest writes a quarter as fast. The second's fault raced its job, and now comes before the first move. Its limits are the same, but each host now makes one move at a time, so it does not try moves that share a slow link. |
 | the rules of `./dev promises` | The mend for P169 and the narrower excuse for P19 are sound. The excuse for P30 covered every loss after any declaration of death. It now needs a host that may have been live, or a store that went back. |
