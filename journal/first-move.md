@@ -85,15 +85,17 @@ All of Ferry's moves were hybrid, but none was whole: the benchmark had left the
 | host | whole list | a pass left out | the last list left out |
 | --- | --- | --- | --- |
 | QEMU 10, emulated | 0 of 305 | 10 of 10, and some of 5 more | 5 of 5, and some of 2 more |
-| QEMU 7.2 under KVM, on an emulated host with Linux 6.1 and vhost-net | 0 of 2 | 1 of 1 | not run |
+| QEMU 7.2 under KVM, on an emulated host with Linux 6.1 and vhost-net | 0 of 8 | 1 of 1 | not run |
 | QEMU 7.2's ballast, emulated, with 8 KiB more RAM | 0 of 5 | some of 5 | some of 2 |
 | QEMU 10, emulated, with RAM in a shared file (`--started`) | 0 of 20 | not run | not run |
+| QEMU 7.2 under KVM, likewise | 0 of 15 | not run | not run |
 
 The aim is 1,000 copies, with 200 of them under KVM. These runs fall short of both.
-The last row took 46 CPU-seconds with its boot, at a load of 300. By that, 1,000 copies under QEMU 10 cost at most 40 CPU-minutes, and can be shared among as many runs as there are cores.
+The 20 copies took 46 CPU-seconds with their boot, at a load of 300. By that, 1,000 copies under QEMU 10 cost at most 40 CPU-minutes, and can be shared among as many runs as there are cores.
+Under KVM, runs of 6 and 12 copies took 107 and 206 CPU-seconds, and 76 and 140 s. So 200 cost about an hour of CPU, and 40 minutes in one run.
 
 Under KVM three checks broke off, because one catching up took more than its limit of 33 s. That host was emulated on a very busy machine, and its last list alone took 1.7 s, against 32 ms without the nesting.
-So it may only have been slow, but that was not shown. The limit is now 2 minutes, and 1 s more for each 64 MiB, and the failure says whether the first pass had ended. No check under KVM has run since.
+So it may only have been slow, but that was not shown. The limit is now 2 minutes, and 1 s more for each 64 MiB, and the failure says whether the first pass had ended. The 21 checks under KVM since then all ended, three of them at a load of 300.
 
 ## What real hardware must show
 Before this log can replace the kernel's tracking on a qualified host:

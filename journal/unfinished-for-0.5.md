@@ -33,7 +33,7 @@ At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between pa
 ## Leads
 - The main job in post-copy lost 1.31 s a guest, against 0.625 at 3ba5b251, in one run each. The suite's own run lost 1.58, and the old code's runs reach 1.34. So this may be a regression: time it three times in turn.
 - A share takes stock while a job that has overrun still moves guests, and [then calls them stranded](where-the-time-goes.md#the-promises).
-- Under KVM, the log of a first move has had only two exact copies checked, against 305 under QEMU 10's emulator. Three more checks broke off at a time limit, which has since been raised. `./dev stock` has not run with it.
+- Under KVM, the log of a first move has had only 23 exact copies checked, against 325 under QEMU 10's emulator. `./dev stock` [has not passed with it](stock-hosts.md#debian-12-with-qemus-dirty-log).
 - When hosts' speeds vary in spells, 2 or 3 rolls of 6 under fake time halt as "much slower than before", on sound firmware. A source at a twentieth of its speed once had a sound host blamed. 3ba5b251 does the first too.
 - Since long round trips are left to TCP, a lone move beside tenants that come and go in a deep queue took 4.2 times its share, where it took 1.8. A split guest lost 28 s after such tenants left, where it lost 24. Each is one run.
 - `test_one_lane_hangs_one_way_and_only_one_side_notices` takes the first urgent lane, which is dead if a dial was replaced. It failed so once, at a load of about 200.
