@@ -93,3 +93,9 @@ Each run ended with a loss of power on both hosts, and the marks led to every sa
 - A waiting copy writes to a qcow2 at its Load. After a refusal those blocks must be fetched again, if the copy is ever reused.
 - Starting a VM again from its `CURRENT` copy, and refusing to start or enrol it from any other.
 - Reserving no RAM during the first round, and slowing a guest that outruns its link.
+
+## Twenty thousand seeds
+Two of them failed. In seed 12052 a destination's agent restarted, set aside the copy of a waiting process that had died, and launched the next process on that same copy within the millisecond.
+The simulator then made a second copy for the move, where the real pools fail the move with "its copy of the disks is gone". The simulator now does as they do, and its checks are unchanged.
+By reading, the real agent could still make a second copy, if the first were also erased for room and the agent restarted again before the Load. A move's own opening of its files should never create them.
+In seed 19162 a guest outran its link twice and was rightly called unmovable, which the check "fits nowhere" does not yet know of.

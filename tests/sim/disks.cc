@@ -127,10 +127,24 @@ Disks::Copy& Disks::true_copy_on(Node node, const wire::MigrationSpec& move) {
   return *found;
 }
 
+// The one that its waiting process was launched with, even if that has been set aside since.
+Disks::Copy& Disks::arriving_copy_on(Node node, const wire::MigrationSpec& move) {
+  for (auto copy = copies_.rbegin(); copy != copies_.rend(); ++copy) {
+    if (copy->node == node && copy->mark.arrived_by() == move.id()) return *copy;
+  }
+  return make(node, move.vm(), move.generation() + 1, move.id());
+}
+
 void Disks::carry_out(Node node, const wire::MigrationSpec& move, wire::Role role,
                       const migration::Record& record, DiskJob& job) {
-  Copy& copy = role == wire::SOURCE ? true_copy_on(node, move)
-                                    : make(node, move.vm(), move.generation() + 1, move.id());
+  Copy& copy = role == wire::SOURCE ? true_copy_on(node, move) : arriving_copy_on(node, move);
+  // As Pools does.
+  const bool needs_mark =
+      job.kind == Kind::kOpen || (job.kind == Kind::kMark && job.mark != Mark::ARRIVING);
+  if (needs_mark && copy.mark.state() == Mark::SET_ASIDE) {
+    job.failure = "its copy of the disks is gone";
+    return;
+  }
   const bool needs_room = job.kind == Kind::kWrite || job.kind == Kind::kSync;
   if (needs_room && world_.machines[node].disk_fillers > 0) {
     job.failure = "the pool is full";

@@ -52,6 +52,7 @@ class Disks {
 
   Copy& make(Node node, const wire::VmSpec& vm, uint64_t generation, const std::string& arrived_by);
   Copy& true_copy_on(Node node, const wire::MigrationSpec& move);
+  Copy& arriving_copy_on(Node node, const wire::MigrationSpec& move);
   void on_run(Copy& copy);
   void write(Copy& copy);
   static void list(Copy& copy, const std::string& move, migration::DiskJob& job);
