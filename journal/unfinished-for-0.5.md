@@ -6,12 +6,6 @@ Each has its changes to schemas in its first or second commit. Merge those toget
 
 | patch | what it has | what it lacks, or needs first |
 | --- | --- | --- |
-| [readiness-and-unmovable](experiments/unfinished/readiness-and-unmovable.patch) | a VM that can't move holds up only its host; `ferry readiness`; overcommitted hosts; more names; QEMU's namespace | It narrows one safeguard of a roll, for VMs with local disks. That needs a review |
-| [time-of-a-job](experiments/unfinished/time-of-a-job.patch) | where a job's time went, in the API, the command and the dashboard | Each move's end writes two more records, so time the control plane |
-| [prepared-move-outlasts-an-election](experiments/unfinished/prepared-move-outlasts-an-election.patch) | as it says, on top of the row above | the simulator, and a review of one narrowed test |
-| [handover-rule-and-turns](experiments/unfinished/handover-rule-and-turns.patch) | one rule for when to hand over; turns for heavy writers; further destinations; an owner's limits; fitted guests | It shares its first commit with `time-of-a-job`. See below |
-| [local-disks](experiments/unfinished/local-disks.patch) | the Spin model, the copy, pools and marks, the model guest's disk, and the planner's part | everything for real VMs; RAM is reserved during the first round |
-| [release-and-nova](experiments/unfinished/release-and-nova.patch) | `ferry release`; a saved VM's restore on its leader's word; anti-affinity and vCPUs; the driver for Nova | Its first commit builds only with its second. Its scenes are not in CI |
 | [precompiled-headers](experiments/unfinished/precompiled-headers.patch) | a cold build in 2,931 CPU s, against 4,319, in one run each | Five files fail under `-Werror`, and a second checkout mostly misses ccache |
 | [one-queue](experiments/unfinished/one-queue.patch) | one queue for the suite, by measured cost | A draft with one test. By the recorded costs it saves 8 minutes at most |
 
