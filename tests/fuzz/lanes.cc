@@ -39,8 +39,12 @@ void speak_out_of_turn(Input& input, Pair& pair) {
   if (packet.to == wire::SOURCE && !pair.is_connected(packet.lane)) return;
   const auto* kinds = wire::LaneMessage::descriptor()->FindOneofByName("body");
   const auto* kind = kinds->field(static_cast<int>(input.below(kinds->field_count())));
-  auto& body = *packet.message.GetReflection()->MutableMessage(&packet.message, kind);
-  while (body.GetDescriptor()->field_count() > 0 && input.ConsumeBool()) input.mutate(body);
+  if (kind->number() == wire::LaneMessage::kDiskRoundFieldNumber) {  // the one that is a number
+    packet.message.set_disk_round(input.below(4));
+  } else {
+    auto& body = *packet.message.GetReflection()->MutableMessage(&packet.message, kind);
+    while (body.GetDescriptor()->field_count() > 0 && input.ConsumeBool()) input.mutate(body);
+  }
   pair.receive(packet.lane, packet.to, packet.encode());
 }
 
