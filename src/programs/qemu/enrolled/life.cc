@@ -140,6 +140,10 @@ Result<std::string> Life::judge_end(const std::function<Result<libvirt::Handle>(
   }
   Ending ending{
       .cause = shutdown_cause_, .last_words = "QEMU ended", .may_have_missed_events = true};
+  // libvirt also signals a QEMU whose guest has powered off, so its signal is no cause of its own.
+  if (ending.cause == "host-signal" && is_libvirts_daemon(signaller_in(last_words))) {
+    ending.cause.clear();
+  }
   for (const auto& [event, reason] :
        {std::pair(VIR_DOMAIN_EVENT_STOPPED_DESTROYED, VIR_DOMAIN_SHUTOFF_DESTROYED),
         std::pair(VIR_DOMAIN_EVENT_STOPPED_FROM_SNAPSHOT, VIR_DOMAIN_SHUTOFF_FROM_SNAPSHOT),

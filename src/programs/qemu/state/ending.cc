@@ -44,11 +44,15 @@ bool was_signalled_by_libvirt(const Ending& ending) {
   const pid_t sender = signaller_in(ending.last_words);
   if (sender == 0) return false;
   if (std::ranges::count(ending.libvirts_pids, sender) > 0) return true;
-  const std::string name = read_file("/proc/" + std::to_string(sender) + "/comm").value_or("");
-  return name == "libvirtd\n" || name == "virtqemud\n";
+  return is_libvirts_daemon(sender);
 }
 
 }  // namespace
+
+bool is_libvirts_daemon(pid_t pid) {
+  const std::string name = read_file("/proc/" + std::to_string(pid) + "/comm").value_or("");
+  return name == "libvirtd\n" || name == "virtqemud\n";
+}
 
 pid_t signaller_in(const std::string& last_words) {
   constexpr std::string_view kFrom = " from pid ";

@@ -24,6 +24,7 @@ struct Ending {
 
 // The process whose signal ended QEMU, by its last words, or 0.
 pid_t signaller_in(const std::string& last_words);
+bool is_libvirts_daemon(pid_t pid);
 
 // An end is a shutdown only if the guest or libvirt asked for it. Gives GuestStatus.ending if so,
 // and otherwise fails with the cause of the VM's death. It may wait a few seconds for libvirt.
