@@ -305,3 +305,6 @@ It still shares caches and the host's cores with the tests. We could not measure
 
 The last three would bring the suite to about 58 minutes. Each makes timed tests' neighbours busier, and a refusal costs more than nine minutes, so they wait for whole runs that can count their failures.
 Forty minutes is out of reach on one machine of 32 cores: the scenarios, the starved runs and the builds alone take 37.
+
+**The first whole run undid clang-tidy's move.** On idle cores it took 1,765 s, not 1,000, so the suite stood waiting for it for 8 minutes after `bugs`. It now runs on all cores, between the builds and the tests.
+In that run the builds took 518 s, `parallel` 539 and `bugs` 692.
