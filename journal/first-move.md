@@ -77,7 +77,20 @@ Its first run had crashed at its last step, for want of an argument. No client g
 | the destination loses power | either | 0.01 in each, and the VM runs on | | |
 
 So the client waits about half as long, but a calm move takes a quarter longer, counted over the whole command.
-All of Ferry's moves were hybrid, but none was whole: the benchmark had left the lab's `--whole-handover-ms 0` in place. So these are not yet the figures of Ferry's defaults.
+All of Ferry's moves were hybrid, but none was whole: the benchmark had left the lab's `--whole-handover-ms 0` in place. So these are not the figures of Ferry's defaults.
+
+**With Ferry's defaults,** the same six rows ran on two cores each, of 32 on which about seven were busy. Every move of Ferry's that ended was whole, and no client got a wrong answer.
+
+| fault in the pre-copy | way | client's longest wait, s | the move, s | sent, MiB |
+| --- | --- | --- | --- | --- |
+| none | Ferry | 0.29, 0.42, 0.28 | 11.4, 11.6, 11.4 | 188, 192, 188 |
+| | `virsh migrate` | 0.57, 0.38, 0.52 | 9.0, 9.5, 9.4 | 188, 198, 196 |
+| a cut of 20 s | Ferry | 0.32, 0.27, 0.23 | 31.5, 31.5, 31.2 | 189, 199, 198 |
+| | `virsh migrate` | 0.50, 0.45, 0.43 | 36.3, 36.5, 36.3 | 199, 208, 209 |
+| the destination loses power | either | 0.01 in each, and the VM runs on | | |
+
+The client waits about 0.6 times as long as under `virsh migrate`, though Ferry's worst calm run was behind its best. A calm move still takes 2 s longer.
+The waits are about 0.1 s longer than those of the split moves above, which is what a whole handover may take. But the two sets were not run in turn, and `virsh migrate` waited longer in calm moves too.
 
 ## Exactness
 [The check](../tests/exactness/README.md) copies a VM with disk and network I/O by the log alone, and compares every page. The figures count the copies that differed.

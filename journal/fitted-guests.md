@@ -24,7 +24,21 @@ The model understates the changed blocks after 30 s by up to 30%, which would fl
 
 ## What Ferry costs them
 Each scenario has run once in hybrid mode, and every guest's memory was right. The machine had ten times more work than cores, so the figures say little: postgres lost 0.55 s, postgres-spills 1.2 s, redis 1.1 s, memcached 1.0 s and jvm 12 s. All were split.
-The `fitted-*` benchmarks are not yet measured. With the same patterns and rates but whole pages, 3ba5b251 lost 0.05 to 0.08 s for postgres, 0.4 to 0.7 s for memcached, and 8.5 to 8.9 s for jvm, in two runs each on a busy machine.
+
+**On quiet cores,** each ran in hybrid mode on seeds 86201 to 86203, by `python3 -m tests.lab run scenarios/fitted/NAME.json --seed N`. Each had six or eight cores of its own, beside other runs that kept about seven of the 32 busy. Every run held.
+
+| guest | lost, s | split, s | job, s | sent, GiB |
+| --- | --- | --- | --- | --- |
+| postgres | 0.056, 0.056, 0.055 | went whole | 13.8 to 14.0 | 2.4 |
+| postgres-spills | 0.30, 0.27, 0.41 | 0.32 to 0.47 | 22.1 to 23.6 | 3.8 to 4.1 |
+| redis | 0.29, 0.29, 0.29 | 0.52 to 0.54 | 11.8 to 13.0 | 2.0 to 2.2 |
+| memcached | 0.27, 0.23, 0.22 | 0.49 to 0.54 | 14.6 to 15.6 | 2.5 to 2.6 |
+| jvm | 6.6, 6.5, 6.5 | 7.2 to 7.3 | 20.2 to 20.4 | 3.5 |
+
+In the first seed's records, the passes of postgres-spills, redis and memcached end at 17,000 to 23,000 pages, which the link needs 0.4 to 0.5 s for. The jvm makes only its first pass, and waits for pages through nearly all of its split.
+Post-copy was not run, and 3ba5b251 does not know these guests' keys.
+
+With the same patterns and rates but whole pages, 3ba5b251 lost 0.05 to 0.08 s for postgres, 0.4 to 0.7 s for memcached, and 8.5 to 8.9 s for jvm, in two runs each on a busy machine.
 The jvm's vCPU must make 410,000 writes a second. Check that it still does with phrases.
 
 ## The forecast's default

@@ -44,6 +44,9 @@ The inspection calls the functions that an enrolment and a move's regular look c
 
 A move proves that storage is shared by a lock on each disk, which takes a pair of hosts. The report compares an id of each folder instead, which can be wrong both ways, so it is only a sign.
 
+**6,000 hosts take 1.1 to 1.2 s,** against a goal of a minute. That is `python3 -m bench.control_plane.readiness`, on 32 cores that did nothing else: one fleet of hollow hosts in 12 cells, with about 40,000 domains, asked three times.
+Each report named exactly the three domains in ten that had an obstacle. A dry run of `ferry enrol all` took 3.2, 3.2 and 3.4 s. While idle, the controllers used 2.7 cores together and the store 0.6. The largest controller peaked at 318 MiB.
+
 ## Local disks and the canary
 Three failed starts in a row fail a patched host, and a host's three VMs with local disks would do that to a sound canary.
 

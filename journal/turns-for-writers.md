@@ -5,7 +5,7 @@
 On a sound uplink of 1.2 links they lost 0.6 s. A host's own moves [already took turns](../src/core/transport/turns.h), but no host sees another's.
 Guests that outrun their links are split for half of their moves, so one reboot of a switch could freeze a whole rack of them.
 
-The thresholds are reasoned. [The last section](#what-the-first-runs-showed) has the few runs that there are.
+The thresholds are reasoned. The last two sections have [the first runs](#what-the-first-runs-showed), and [those on quiet cores](#on-quiet-cores).
 
 ## The design
 **One rule for every link.** A move needs twice what its guest writes, but no more than it would get alone. Moves may share a link while each keeps four fifths of its need. So there is no class of heavy writers: ten guests at 10% are held to it too.
@@ -51,3 +51,11 @@ All were on a machine with six to ten times more work than cores.
 Two faults were found:
 - **A guest awaited its split behind a slow source,** by the simulator's grey seed 50. Turns went by what a link claims, and splits by what it had shown. So the second move did not yield, and its held passes took half of the link from the guest that was split. Both now go by the claim.
 - **A busy guest would have yielded to a copy of local disks,** for hours. That was found by reading. Such a copy now has no place in the queue.
+
+## On quiet cores
+[These runs](when-to-hand-over.md#on-quiet-cores) had both the turns and the new rule for a handover, so they do not show the gain of either alone.
+
+- **Four guests at k = 0.45** lost 0.060, 0.011 and 0.011 s each, against 4.7 to 6.3 s under 3ba5b251. The job took 31 to 33 s, against 28 to 30 s. In every run the moves ended one after the other, 5 to 7 s apart.
+- **One of those twelve guests was split,** for 0.3 s, and lost 0.21 s. It was stopped after four further passes, where the others made nine to thirteen. Its last pass had 1,650 pages, but 2,802 were left at the stop, and they came late. Why its passes ended so soon was not found.
+- **In `flap`** the job took 72 s, and not the 117 s of the busy machine. But **more than half of its guests were split at once:** two, four and three of the four, in the three runs, each for about 0.6 s.
+  They write 0.95 of what their links claim, and a guest awaits its split from 0.9 on. The likely cause, which was not shown, is that a rate which is learnt from a pass understates the writes. No outage fell there, since the flaps had ended nine seconds before.

@@ -18,7 +18,7 @@ The bound of eight times the data was judged: a minute of flaps uses about six a
 
 ## What it gains, and what the job pays
 The cases are in [scenarios/writers](../scenarios/writers), and `./dev bench writer-flap` runs one. "Now" is seeds 7701 to 7703, **on a machine with five times more work than cores.**
-"Before" is from earlier runs of 3ba5b251 on a busy machine, and was not run in turn with these. No case has been run on quiet cores.
+"Before" is from earlier runs of 3ba5b251 on a busy machine, and was not run in turn with these. [The figures of quiet cores](#on-quiet-cores) replace both.
 
 | case | lost before, s | lost now, s | goal | job before, s | job now, s |
 | --- | --- | --- | --- | --- | --- |
@@ -115,6 +115,52 @@ A guest of 96 MiB that outruns its link had one run each:
 | 3ba5b251 | 6.1 | 15 |
 | before that change | 4.6 | 50 |
 | after it | 4.5 | 22 |
+
+## On quiet cores
+This rule, with the leader's turns, ran in turn with 3ba5b251 on 32 cores that did nothing else. Each version ran in its own lab, on seeds 86201 to 86203, which were new:
+
+    taskset -c 0-7 python3 -m tests.lab run scenarios/writers/flap.json --seed 86201 --report FILE --keep DIR
+
+Four cases ran side by side, on eight cores each, and about four cores were busy in all. Every run held, and none was repeated or left out. Lost time is the mean over a case's guests, and a goal is judged by the median run.
+
+| case | lost before, s | lost now, s | goal | job before, s | job now, s | the job pays, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| brownout | 9.5, 14.5, 14.7 | 0.018, 0.020, 0.015 | 0.1, met | 29.0 to 30.6 | 35.1 to 35.2 | 6 |
+| shared-uplink | 5.4, 4.7, 6.3 | 0.060, 0.011, 0.011 | 0.1, met | 27.5 to 30.3 | 31.0 to 33.3 | 2 |
+| flap | 11.5, 11.7, 9.0 | 0.38, 0.32, 0.32 | 2, met | 60.1 to 61.3 | 71.6 to 71.8 | 11 |
+| hung-receiver | 4.9, 4.9, 4.9 | 0.003, 0.004, 0.002 | 0.1, met | 23.6 | 23.6 to 23.7 | 0 |
+| three-quarters | 0.47, 0.41, 0.49 | 0.092, 0.055, 0.075 | 0.1, met | 14.4 to 14.5 | 18.2 to 18.3 | 4 |
+| twice | 3.85, 3.88, 3.71 | 2.94, 3.59, 3.89 | 3.4, **missed** | 11.3 to 11.7 | 14.7 to 14.9 | 3 |
+| rtt10 | 0.075, 0.082, 0.085 | 0.071, 0.083, 0.077 | 0.06, **missed** | 15.0 to 15.1 | 13.5 | saves 1.5 |
+| rtt50 | 1.21, 1.34, 1.39 | 0.34, 0.38, 0.37 | 0.3, **missed** | 25.0 to 26.4 | 15.6 to 15.8 | saves 10 |
+
+Every guest of flap, twice and rtt50 was split, and [one of shared-uplink's twelve](turns-for-writers.md#on-quiet-cores). The others went whole.
+The bytes on the wire rose by 74% in flap, by half in brownout, and by a quarter to a third in three-quarters and twice.
+
+**What stands in the way of the three missed goals**
+- **At k = 2 there is no sure gain,** since the ranges overlap. The first pass now runs to its end at 9.4 s, and no other follows. In the one old run that was read, it ended early, at 4.7 s. So the job does not take as long as before, as was reckoned above.
+  That shortens the split from 6.3 to 6.6 s to 5.2 to 5.5 s, and no pass can bring it under 4.5 s. Nearly all of the loss is waiting for pages. A wait took 121, 195 and 279 µs on average, and only the first of those runs met the goal. Why the waits differ so is not known.
+- **At 10 ms the guest gains nothing.** The old agent went whole too on quiet cores, in three runs of four. The passes level off at 700 to 1,000 pages, and the stop then takes 53 to 65 ms: 20 ms of round trips, and 23 to 29 ms for its pages at the link's rate. Tracking costs 18 ms more.
+  The fourth run was `python3 -m bench writer-rtt10`, on seed 86301: the old agent split its guest and lost 0.21 s, and the new one lost 0.068 s.
+- **At 50 ms** the last pass has 4,300 to 4,600 pages, and two round trips use up the whole handover's limit. The guest loses 0.08 s in the stop, 0.10 s to tracking, and 0.16 to 0.20 s in waits for pages.
+  To go whole does not cure that. A draft left the round trips out of the limit, and its guests stood for 280 ms each. They lost 0.34, 0.37 and 0.38 s on the same seeds. So the rest itself must shrink, and on both paths the link idles for about three round trips between passes.
+
+That draft also allowed a nearly whole guest three more short passes, with no sure gain: rtt10 lost 0.072, 0.070 and 0.075 s, and three-quarters 0.081, 0.092 and 0.071 s.
+
+**The main job is no worse, and no better.** It had the machine to itself, in hybrid mode with whole handovers. The two versions took turns, the older first. Every run held.
+
+| seed | lost before, ms | now | job before, s | now | CPU before, s/GiB | now | cores stolen before | now |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 86201 | 5.3 | 5.9 | 76.0 | 75.3 | 4.94 | 5.16 | 0.48 | 0.27 |
+| 86202 | 5.4 | 5.4 | 79.0 | 80.1 | 4.85 | 5.05 | 0.15 | 0.04 |
+| 86203 | 5.2 | 7.4 | 74.3 | 78.4 | 4.91 | 5.43 | 0.01 | 1.30 |
+| 86207 | 5.6 | 4.8 | 75.4 | 74.4 | 5.17 | 4.94 | 0.04 | 0.01 |
+| 86208 | 5.4 | 5.4 | 76.8 | 76.1 | 5.13 | 4.88 | 0.02 | 0.02 |
+| 86209 | 5.1 | 5.4 | 79.8 | 76.6 | 4.94 | 5.02 | 0.03 | 0.02 |
+| median | 5.3 | 5.4 | 76.4 | 76.4 | 4.94 | 5.03 | | |
+
+Each new median lies within the old range. The first three seeds alone would have shown 5% more CPU, and the last three 4% less. In the worst run, the machine's own host took 1.3 of its cores.
+One of the 372 new moves was split, and none of the 373 old ones. The outrunner and the other large guests have still not been run.
 
 ## Wrong guesses
 - **That congestion is always worth waiting out.** The simulator's source that is slow for good (seed 1600) made 14 passes on a link that never changed. A hindrance that slows no pass is now awaited only for as long as the split would last. The tables above predate that. Afterwards one run of the brownout lost 0.023 s, and one of the shared uplink 0.027 s.
