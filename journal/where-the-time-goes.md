@@ -160,3 +160,6 @@ The operator should stop the job at its limit, and every share should wait until
 4. **The first half of a roll is narrow.** `full-count` moved 55 Gbit/s until the cut, and about 100 once it hurried. Its hosts sent for only 44% of their time, and the controllers' machines were only about 40% idle.
 5. **The faults still cost about 20 s in `full-count`.** The cut held all twelve cells for 14 s, and the rate fell from 66 to 6 Gbit/s. The election aborted 156 moves, and the rate halved.
 6. **Most aborts of `real-bytes` are still for a quicker host:** 29 of 44. The election made 13.
+## The third table, after trials of links and a transport that is steered by loss
+*2027-01-10.* **The question,** written before the runs: with this design, how long does the main job take at full size beside its limit, and what now stands in the way?
+[A model](width-of-a-link.md#hosts-links-slow-crossings-and-slow-hosts) predicts 85 s for `full-count` and 393 s for `real-bytes`. It has no faults and no limit of CPU, and 32 cores hold neither job.
