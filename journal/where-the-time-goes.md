@@ -163,3 +163,125 @@ The operator should stop the job at its limit, and every share should wait until
 ## The third table, after trials of links and a transport that is steered by loss
 *2027-01-10.* **The question,** written before the runs: with this design, how long does the main job take at full size beside its limit, and what now stands in the way?
 [A model](width-of-a-link.md#hosts-links-slow-crossings-and-slow-hosts) predicts 85 s for `full-count` and 393 s for `real-bytes`. It has no faults and no limit of CPU, and 32 cores hold neither job.
+
+**`full-count` took 127 s instead of 247, and `real-bytes` 446 s instead of 587. Both passed, but the guests of `real-bytes` lost more time.**
+Each ran once, with the second table's faults, on other machines of the same kind. The guests were created through the API. A model that had not written the code made the runs.
+
+The programs were 0.5 with two changes that were **not yet merged**: "Give hosts' links more pre-copies by trial, and keep rolls to their racks", and the first version of "Steer a whole guest's move by loss", which was slow on lossy links.
+The second table also lacked 0.5's trials of uplinks, its new passes, and prepared moves that outlast an election. These runs can't tell each change's own gain.
+
+| as `./dev lab time` counts | `real-bytes`: second table | now | `full-count`: second table | now | goal |
+| --- | --- | --- | --- | --- | --- |
+| **the job, s** | 587 | **446** | 247 | **127** | twice the limit; 99 |
+| the lab's limit, s | 88 | 86 | 48 | 52 | |
+| **the limit as [recounted](#the-limits-recounted), s** | 160 | **157** | | **34** | |
+| the job over the lab's limit; over that one | 6.7; 3.7 | 5.2; **2.8** | 5.2 | 2.4; **3.7** | 2 |
+| hosts had begun to empty: half, 90%, last, s | 110, 307, 367 | 93, 270, 295 | 65, 97, 120 | 38, 83, 117 | |
+| were empty | 247, 440, 581 | 206, 343, 441 | 79, 120, 239 | 41, 90, 119 | |
+| were back | 253, 445, 586 | 213, 349, 446 | 86, 128, 245 | 48, 97, 125 | |
+| the tail | 141 s, 24% | 97 s, 22% | 119 s, 50% | 29 s, 24% | 15% in `full-count` |
+| moves for each guest; aborted | 1.17; 5.6% | 1.16; 0.3% | 1.12; 1.0% | 1.10; 0.1% | no more; 2% |
+| one move, s: median, slowest 1% | 10.3, 97 | 12.7, 172 | 0.99, 20 | 0.50, 25 | |
+| its Mbit/s while it copies: median, slowest 10% | 1,342, 456 | 1,302, 534 | 431, 52 | 2,188, 489 | |
+| **lost time, s: mean, slowest 1%, worst** | 0.030, 0.12, 2.8 | **0.056, 0.44, 13.0** | 0.078, 0.29, 2.2 | 0.072, 0.27, 0.71 | no more |
+| moves copying at once, mean | 13.2 | 16.5 | 172 | 69 | |
+| up to the 90%, hosts emptying at once | 15.1 | 14.2 | 745 | 340 | |
+| they were sending | 85% | 87% | 44% | 24% | |
+| had a move prepared, and not released | 12% | 12% | 30% | 32% | |
+| waited for a destination to reserve | 0% | 0% | 8% | 27% | |
+| had no move ordered | 3% | 1% | 17% | 15% | |
+| their cores: computing, kernel, disk, idle | 4, 11, 0, 67% | 4, 11, 0, 68% | 13, 25, 0, 40% | 12, 23, 1, 45% | |
+| **stolen: all machines; the worst** | 19%; about 60% | 17%; 57% | 21%; about 60% | 19%; 48% | |
+| the five promises | one unchecked | held | held | held | |
+
+Every guest was replayed. `real-bytes` had four false pauses, of 0.03 s at most, and `full-count` none. Creating the 40,000 guests took 171 s.
+
+### The limits, recounted
+**`real-bytes`: the lab's 86 s can't be reached, as it leaves out the receivers.** There are always 285 GiB free, and every host ties up some of that for a least time:
+
+| while a host | it keeps free, on average | in all, at plain TCP's mean of 2,521 Mbit/s |
+| --- | --- | --- |
+| sends its load | 16 GiB less half of that load | 78 s of all the free room |
+| is patched, for 5 s | 16 GiB | 17 s |
+| is filled again from empty | 8 GiB or more | 62 s |
+
+That is 157 s. It still leaves out the faults, the room on hosts that wait, and the 109 GiB that moved twice. In the run, 15 hosts or so emptied while as many received.
+The model's 237 s is what today's planner would take on such links, and no limit. The run agrees with it: a sending host had 1,428 Mbit/s, and 446 s scaled to 2,521 is 253 s.
+Plain TCP was measured with every machine sending to about eight others and receiving too, so a machine that only sends may be quicker.
+
+**`full-count`: the lab's 52 s is no limit either,** since 85% of the bytes never left their machine. The job cost a machine 149 core-seconds beyond its idle load, and 5.1 of its cores were neither stolen nor so used. That is 29 s, and a patch follows.
+It counts today's cost of a move in CPU. The patches alone need 20 s. A hold for the length of the cut adds 25 s to any of these, which makes the ratio 2.1.
+
+### `full-count`: each rack is a chain of waves
+Only 10% of the moves crossed racks, against 39% before. So a rack goes at its own pace, from two hosts in its first wave. We followed each rack back from its last host, to the host whose return came last before that one began, and so on.
+
+| seconds along that chain | the mean rack | the last 15 racks |
+| --- | --- | --- |
+| (waves) | (5.9) | (6.5) |
+| patches | 28 | 32 |
+| the hold, while 15 of the 300 racks were cut off | 24 | 25 |
+| emptying, with no move copying | 17 | 29 |
+| safe to reboot, until the lab's operator began the patch | 13 | 14 |
+| from the start, or a host's return, until the next host began | 8 | 11 |
+| **copying** | **6** | **10** |
+| in all | 96 | 120 |
+
+- **The cut stopped everything.** All twelve cells were held from 51 to 76 s, and the rate fell from 152 Gbit/s to nothing. The election stopped them again for 5 s. Without those the job takes about 97 s, where the model said 85.
+- **A move mostly waits for its leader.** The median move inside a rack was prepared after 0.34 s and copied for 0.05 s, and its leader recorded its end 0.15 s later. A host had about two under way.
+  No leader's thread ran for over 23% of the time. We infer that each step waits for two writes to the store, which were not timed.
+- **The last three hosts began at 115 to 117 s, and took 2 s.** They had waited for room in their own rack, in its eighth wave. At 100 s, 64 hosts with 9 GiB had not begun, while patched hosts had 256 GiB free.
+  Leaving the rack was little better: after the cut, hosts that mostly did so took 8 s at the median and 27 s at the slowest tenth, and the last was empty at 115 s.
+  Racks on machines that lost over 30% of their cores ended 13 s later than those that lost under 15%.
+
+### `real-bytes`: each pair of machines is the bottleneck
+The busiest thread of a sending agent ran for 7% of the time, and hardly a packet was resent. This is a source's rate in first passes, over that of its own lone moves. It is the median of the sources, and no controlled trial.
+
+| the source sent | share of those seconds | its rate |
+| --- | --- | --- |
+| one move | 57% | 1, which is 0.60 of its plain TCP |
+| two, to the same destination | 9% | **1.06** |
+| two, to two | 22% | **1.54** |
+| three, to three | 3% | 1.87 |
+| four, to four | 2% | 2.42 |
+| three or four, with a destination repeated | 7% | 1.3 to 1.6 |
+
+This may be a property of the tunnels, so a real network may differ. Theft still sets a move's rate, as before the new transport: the median had 2,040 Mbit/s with under 15% stolen at its worse end, 1,410 with 15 to 30%, and 660 beyond. The second table had 1,960, 1,390 and 680.
+
+**A prepared move is tied to its destination.** 108 moves waited for over 30 s, and such moves held 29 GiB on average, a tenth of all room.
+Emptying hosts sent nothing for 682 host-seconds. For 580 of those, each of their destinations was receiving another guest, and for 235 an idle patched host had room.
+
+| last hosts | began, s | empty, s | Mbit/s | stolen | why |
+| --- | --- | --- | --- | --- | --- |
+| r9h0 | 86 | 441 | 365 | 64% | The slowest machine, though it began early. Plain TCP had 1,337 to nine peers, at about 150 each. One busy guest took 273 s, the last 70 of them alone |
+| r5h0 | 295 | 433 | 943 | 26% | It was the last to begin. Its busy guest then took 93 s to a slow destination, and other moves waited for that |
+| r44h0 | 263 | 399 | 1,244 | 36% | Its last guest was prepared on that same destination from 305 s, and left at 389. For the last 27 s of that, 50 patched hosts were idle |
+
+The fourth from last was empty at 358 s.
+
+### Lost time rose in `real-bytes`
+- **One guest lost 13.0 s, with no fault.** It was r9h0's busy guest of 4 GiB. Its passes left 188,000, 84,000 and 49,000 pages. The fourth ran at 117 Mbit/s, half the rate of the second, while the guest wrote about 94. It was then handed over split, for 15.5 s.
+  It had its source's link to itself by then. We infer that [the rule of handover](../src/core/migration/handover_rule.cc) took a wavering rate for the usual one, and so did not wait. That rule is 0.5's, but the rate was the new transport's. No vCPU was blocked for over 0.52 s in a row.
+- **Without each run's worst guest, the mean still rose from 25 to 36 ms.** 40 moves were split, against 11, and the mean blackout was 21 ms, against 14.
+  The median stall was 9, 11, 15 and 18 ms with one to four moves on a link at the handover, and the slowest tenth had 28, 55, 257 and 163 ms. So sharing is the suspect, though slow machines also get more moves.
+
+**So the trials of hosts' links don't yet meet the rule that lost time must not rise.**
+
+### The product's own table
+`ferry job time` agrees with the lab. In `real-bytes` each phase is within 0.3 s, and in `full-count` it is 0.7 to 1.4 s earlier, probably as it counts from the job's creation. Both name the same last five hosts, with the same causes, and have the same tail.
+They differ in what emptying hosts of `full-count` did. The product shows the hold, at 22%, which the lab counts as other waits, so the product is the better guide. Both call the leader's round trips "waiting for a destination to reserve", which points an operator at the wrong machine.
+It counts 44 aborted moves where the lab has 37, since seven never reached their source.
+
+### What now stands in the way
+The gains are estimates from these records. They overlap, and none has been tried.
+
+| job | change | gain, s |
+| --- | --- | --- |
+| `real-bytes` | Send to several distinct destinations at all times, and never two moves to one. Lost time must be mended first | up to 75 with two each, and 140 at plain TCP's rate |
+| | Shorten the last three hosts: give a busy guest a quick destination and an early start, and keep others off its pair only | up to 83 |
+| | Move a waiting prepared move to an idle destination, and prepare fewer | 15, and about 30 more from the room |
+| `full-count` | Don't hold racks that an outage has not hit. That is a safeguard, so it stays | 25 |
+| | Prepare all of a host's guests in one round, and let the source start each after the last | 13 |
+| | Have the lab's operator patch at once. That is no gain of Ferry's | 13 |
+| | Begin with three hosts in each rack, which costs 0.05 more moves for each guest | about 12 |
+| | Go on while another cell elects a leader. That is a safeguard too | 5 |
+| | End the wait for a rack's own room once the cell has plenty | 3, unless moves between racks get quicker |
