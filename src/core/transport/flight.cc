@@ -28,4 +28,8 @@ void Flight::on_sample(const LaneSample& sample, Duration least, Time now) {
   has_overflowed_ = is_behind_a_queue_ && (has_overflowed_ || sample.lost_bytes > 0);
 }
 
+bool Flight::proves_near(Duration least) {
+  return least > 0ns && least <= kLongestRoundTrip && std::exchange(is_far_, false);
+}
+
 }  // namespace ferry::transport

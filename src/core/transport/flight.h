@@ -14,6 +14,8 @@ class Flight {
  public:
   // `least` is the least round trip ever seen on the path.
   void on_sample(const LaneSample& sample, Duration least, Time now);
+  // Gives whether `least` shows that a path which seemed far is not.
+  bool proves_near(Duration least);
 
   // About what TCP has delivered in its last round trip.
   double bytes() const { return bytes_; }

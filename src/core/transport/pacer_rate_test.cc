@@ -278,6 +278,50 @@ TEST(PacerRate, AFlowThatResumesBehindADeepQueueStartsAfreshSoonAfterItsRation) 
   EXPECT_LT(host.rate(), 50e6) << "the queue has gone, so the flow is paced again";
 }
 
+// Gives how many fresh starts the flow has had.
+uint32_t begin_behind_a_full_queue(Host& host) {
+  for (int answer = 0; answer < 20; ++answer) {
+    host.now += 100ms;
+    host.answer(0ms, 700ms, answer % 4 == 3);
+  }
+  const Pace pace = host.pacer.lane_pace(1, host.now);
+  EXPECT_TRUE(pace.uses_bbr());
+  return pace.fresh_starts;
+}
+
+TEST(PacerRate, APathThatOnlySeemedFarLeavesBbrAtOnceThoughItsOldLossesAreStillReported) {
+  Host host;
+  const uint32_t fresh_starts = begin_behind_a_full_queue(host);
+  for (int answer = 0; answer < 200; ++answer) {
+    host.now += 10ms;
+    host.answer(0ms, kLeastRoundTrip, true);
+    ASSERT_FALSE(host.pacer.lane_pace(1, host.now).uses_bbr());
+  }
+  EXPECT_EQ(host.pacer.lane_pace(1, host.now).fresh_starts, fresh_starts + 1);
+}
+
+TEST(PacerRate, ALanesLeastRoundTripAloneShowsThatAPathIsNear) {
+  Host host;
+  const uint32_t fresh_starts = begin_behind_a_full_queue(host);
+  for (const Duration least : {0ms, 150ms}) host.pacer.on_least_round_trip(least, host.now);
+  EXPECT_TRUE(host.pacer.lane_pace(1, host.now).uses_bbr());
+  for (const Duration least : {1ms, 1ms}) host.pacer.on_least_round_trip(least, host.now);
+  EXPECT_FALSE(host.pacer.lane_pace(1, host.now).uses_bbr());
+  EXPECT_EQ(host.pacer.lane_pace(1, host.now).fresh_starts, fresh_starts + 1);
+}
+
+TEST(PacerRate, AFreshStartBehindADeepQueueIsNotSpentUnderBbr) {
+  Host host;
+  for (int answer = 0; answer < 20; ++answer) {
+    host.now += 10ms;
+    host.answer(0ms, kLeastRoundTrip, answer % 10 == 9);
+  }
+  ASSERT_TRUE(host.pacer.lane_pace(1, host.now).uses_bbr());
+  run_on_a_long_path(host, 1500ms, 100ms, kLeastRoundTrip);
+  EXPECT_EQ(host.pacer.lane_pace(1, host.now).fresh_starts, 1);
+  EXPECT_FALSE(host.pacer.lane_pace(1, host.now).uses_bbr());
+}
+
 TEST(PacerRate, ACrowdIsNeverLeftToTcp) {
   const auto is_left_to_tcp = [](size_t others, Duration least) {
     Host host(others);
