@@ -1,11 +1,17 @@
 # What is written for 0.5, and not merged
 
 *2027-01-10.* Each patch in [experiments/unfinished](experiments/unfinished) is a series for `git am`, with its own tests, documents and journal.
-The large ones apply to 9183599d one at a time, and overlap in a few files. **None of those has been compiled or run,** so whatever they call fixed is unproven.
-Each has its changes to schemas in its first or second commit. Merge those together, since each such change rebuilds everything.
+The large ones apply to 88c64fbf one at a time, and overlap in a few files. **What has not been compiled is unproven,** whatever it calls fixed. None has had an independent attempt to break it.
+Stack them, and build once: six uncompiled features that were stacked so had three errors, and five failures among 1,821 unit tests.
 
 | patch | what it has | what it lacks, or needs first |
 | --- | --- | --- |
+| [steering-by-loss](experiments/unfinished/steering-by-loss.patch) | a transport for guests that are not split, built and measured on real machines | It must be joined with [a later fix](bugs/transport-crawl-under-a-needless-bbr.md) |
+| [wider-links](experiments/unfinished/wider-links.patch) | more pre-copies for a host's link, and rolls that keep to their racks, as in [the third table](where-the-time-goes.md) | Its first commit raised the lost time. The later ones are meant to cure that, and have not been compiled |
+| [real-local-disks](experiments/unfinished/real-local-disks.patch) | local disks for real VMs | Not compiled. It needs libnbd, and its paths and bases are not in Spin or the simulator |
+| [idle-and-cached-vms](experiments/unfinished/idle-and-cached-vms.patch) | idle VMs stay small; cached disks and checkpoints move; a benchmark of a roll of running VMs | Each case ran once or twice, and one replaced check is weaker. It applies to 3289eab5 |
+| [safe-defaults](experiments/unfinished/safe-defaults.patch) | eleven fixes of known issues, one of them partial | Not compiled. Three change what 0.4 did, and one erases a TPM's state |
+| [quicker-changes](experiments/unfinished/quicker-changes.patch) | a creation with one write; forecasts of large cells side by side | Not compiled. A controller that knows nothing of a new cell could give a name twice, so that part must not merge as it is |
 | [precompiled-headers](experiments/unfinished/precompiled-headers.patch) | a cold build in 2,931 CPU s, against 4,319, in one run each | Five files fail under `-Werror`, and a second checkout mostly misses ccache |
 | [one-queue](experiments/unfinished/one-queue.patch) | one queue for the suite, by measured cost | A draft with one test. By the recorded costs it saves 8 minutes at most |
 
@@ -25,8 +31,11 @@ An independent check kept it out. A patient move made its job look stuck, since 
 At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between passes, and one changed test was weaker. The patch above is the second try.
 
 ## Leads
-- The main job in post-copy lost 1.31 s a guest, against 0.625 at 3ba5b251, in one run each. The suite's own run lost 1.58, and the old code's runs reach 1.34. So this may be a regression: time it three times in turn.
-- A share takes stock while a job that has overrun still moves guests, and [then calls them stranded](where-the-time-goes.md#the-promises).
+- The main job in post-copy has not regressed. Three runs in turn stalled 1.15, 0.67 and 0.68 s a guest, against 0.98, 1.52 and 1.07 at 3ba5b251.
+- Behind a flapping switch, 2, 4 and 3 of four guests were split at once, where P234 allows half of those that must be. The cause is not known ([the runs](turns-for-writers.md)).
+- Letting guests go whole on long paths saved no lost time. [Its patch](experiments/whole-on-long-paths.patch) applies to bb60a85d.
+- One of nine real rolls ended with "no patched host carried guests", with a soak of 2 s and a load of 300. Seven more tries did not repeat it.
+- The documents' figures for `outrunner` and `big-guest` predate the rule for the handover.
 - Under KVM, the log of a first move has had only 23 exact copies checked, against 325 under QEMU 10's emulator. `./dev stock` [has not passed with it](stock-hosts.md#debian-12-with-qemus-dirty-log).
 - When hosts' speeds vary in spells, 2 or 3 rolls of 6 under fake time halt as "much slower than before", on sound firmware. A source at a twentieth of its speed once had a sound host blamed. 3ba5b251 does the first too.
 - Since long round trips are left to TCP, a lone move beside tenants that come and go in a deep queue took 4.2 times its share, where it took 1.8. A split guest lost 28 s after such tenants left, where it lost 24. Each is one run.
