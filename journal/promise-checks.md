@@ -817,3 +817,31 @@ So it was starved, and was probably working through the handshakes of clients th
 the handshake of a client which has already left would recover sooner.
 
 **A review of the fixes** found one wrong answer. Hosts had begun to list their dirty log among their offers, while the report of readiness still read the old field. So it said that every domain outside Ferry would be split. That is fixed.
+
+## Twenty-two seeds, with the features of 0.5
+They ran at `3065565a`, eleven at a time on 32 cores, for three minutes each. Every run held, none was repeated, and each rule judged something. The four with a flood kept P17.
+
+| seed | mode and scenes | requests | handovers | faults |
+| --- | --- | --- | --- | --- |
+| 1064189283 | `hybrid defaults,first_moves,lost_store` | 6,537 | 97 | 63 |
+| 1064189284 | `postcopy real_vms,late_request` | 6,216 | 93 | 57 |
+| 1064189285 | `hybrid defaults,grey,policies,detour` | 5,318 | 50 | 59 |
+| 1064189286 | `postcopy defaults,grey,policies,crowd` | 5,703 | 86 | 60 |
+| 1064189287 | `hybrid defaults,mixed,real_vms` | 6,045 | 89 | 61 |
+| 1064189288 | `postcopy defaults,mixed,lost_store` | 5,780 | 62 | 64 |
+| 1064189290 | `hybrid defaults,policies,dead_pair,dead_source --without declare_dead` | 4,512 | 60 | 48 |
+| 1064189291 | `postcopy defaults,old_store,wrong_cell` | 3,959 | 58 | 46 |
+| 1064189292 | `hybrid defaults,first_moves` | 5,268 | 103 | 56 |
+| 1064189293 | `postcopy enrolled` | 4,989 | 97 | 58 |
+| 1064189294 | `hybrid defaults,lost_store,late_request,flood` | 10,737 | 78 | 39 |
+| 1064189296 | `hybrid many_jobs,long_hang` | 6,112 | 82 | 62 |
+| 1064189297 | `postcopy defaults,lost_store,detour --without declare_dead` | 6,095 | 87 | 57 |
+| 1064189298 | `hybrid defaults,policies,limits --without bad_firmware,failed_patch,declare_dead` | 5,417 | 100 | 63 |
+| 1064189301 | `hybrid defaults,disks,limits,flood` | 9,677 | 86 | 41 |
+| 1064189302 | `postcopy disks,lost_store` | 5,127 | 82 | 47 |
+| 1064189303 | `postcopy defaults,flood,lost_store` | 8,836 | 90 | 40 |
+| 1064189304 | `hybrid defaults,disks,grey,dead_source` | 5,848 | 80 | 75 |
+| 1064189305 | `postcopy defaults,disks,flood,lone_image --without declare_dead` | 12,346 | 100 | 56 |
+| 1064189382 | `postcopy dead_agent,dead_source --without declare_dead` | 5,181 | 101 | 83 |
+| 1064189383 | `postcopy lost_store,kept_cordon,dead_agent` | 5,066 | 70 | 63 |
+| 1064189385 | `hybrid defaults,limits,kept_cordon,dead_agent` | 5,003 | 72 | 60 |
