@@ -308,3 +308,8 @@ Forty minutes is out of reach on one machine of 32 cores: the scenarios, the sta
 
 **The first whole run undid clang-tidy's move.** On idle cores it took 1,765 s, not 1,000, so the suite stood waiting for it for 8 minutes after `bugs`. It now runs on all cores, between the builds and the tests.
 In that run the builds took 518 s, `parallel` 539 and `bugs` 692.
+
+That run, at 88c64fbf, failed three tests:
+- The fuzzer `lanes` took every kind of message for a message of its own, and `disk_round` is a number. The fuzzer was mended.
+- An enrolled VM's power-off [was called a loss](bugs/libvirt-unheard-power-off-is-lost.md).
+- `deep-queue-after-a-cut` [crawled](bugs/transport-crawl-under-a-needless-bbr.md).
