@@ -601,6 +601,15 @@ components:
           items: {type: object, required: [name, memory_mib], properties: {name: {type: string}, memory_mib: {type: integer}}}
         only_in_store: {type: boolean, description: "Only in the answer to a cordon, if the host is away or has not put that on its disk within a second. The cordon holds, and other hosts soon keep it for one that is away"}
         domains_in_doubt: {type: string, description: "Why `unknown_domains` may be incomplete"}
+        pools:
+          type: array
+          description: "Its pools of local disks"
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              free_mib: {type: integer, description: "For disks that would arrive"}
+              trouble: {type: string, description: "Why it takes no disk"}
         blocker: {type: string, description: "What keeps it from being empty, apart from its guests: unknown domains, a silent libvirt, an agent that can't tell, a disk that can't be written, or a lost guest's image"}
         vms: {type: integer, description: "Its images, or the guests on record if this leader has no report of it"}
         migrations_in: {type: integer}
@@ -657,6 +666,8 @@ components:
         moved_by: {type: array, items: {type: string}, description: "While it is lost or presumed lost: the latest jobs that had moved it"}
         no_hybrid: {type: string, description: "Why it can't move in hybrid mode, or empty if it can on any host. Absent if its host decides that"}
         foreign_qemu: {type: boolean, description: "It was enrolled as it ran, and is still in the QEMU that it had then"}
+        disk_mib: {type: integer, description: "The room that its local disks need on another host, if it has any"}
+        pool: {type: string, description: "That has its local disks"}
         enrolled: {type: boolean, description: "It is `stopped` only because its domain has yet to come under Ferry. That domain may well be running, and this needs no attention"}
         unmovable: {type: string, description: "Why it can't be moved, as its host last said"}
         cell: {type: string}
@@ -740,6 +751,7 @@ components:
         bytes_sent: {type: integer, description: Repeats included}
         bytes_per_s: {type: number, description: "`bytes_sent` over `copying_s`"}
         passes: {type: integer, description: "Of pre-copy, with the one under way"}
+        writes_slowed_s: {type: number, description: "For how long a policy's `slow_disk_writes` has limited its guest. `stall_s` does not count it"}
         written_bytes_per_s: {type: number, description: "The mean rate at which its guest has spoiled copies. Absent in post-copy mode"}
         epoch: {type: integer}
         pauses: {type: integer}
@@ -833,7 +845,7 @@ components:
               destination: {type: string}
               mbit: {type: integer, description: "The most that its hosts' links and the job's cap allow"}
               why_not_hybrid: {type: string, description: "Why it can move only by post-copy. The forecast for hybrid mode counts it so"}
-              disk_mib: {type: integer, description: "Of its local disks, which `bytes_total` counts and the forecasts don't"}
+              disk_mib: {type: integer, description: "The room that its local disks need. `bytes_total` and the forecasts count them"}
               memory_mib: {type: integer}
         unplaced: {$ref: "#/components/schemas/Waiting"}
     Job:

@@ -23,6 +23,7 @@ wire::DiskMark::State DiskCopies::due_state(const Mark& mark) const {
   if (mark.state() == Mark::SET_ASIDE || (guest && guest->stage() == Guest::Stage::kFound)) {
     return mark.state();
   }
+  if (needs_no_mark(mark)) return Mark::UNMARKED;
   if (mark.state() == Mark::ARRIVING) {
     if (!guest || guest->arrived_by() != mark.arrived_by()) return Mark::SET_ASIDE;
     // An agent of an earlier release may have started it, and knows nothing of marks.
@@ -35,16 +36,43 @@ wire::DiskMark::State DiskCopies::due_state(const Mark& mark) const {
     const bool has_stayed = !guest->outbound() && !guest->is_handed_over();
     return has_stayed ? Mark::CURRENT : mark.state();
   }
-  if (const auto order = ordered_.find(key_of(mark)); order != ordered_.end()) return order->second;
+  if (const auto order = ordered_.find(key_of(mark)); order != ordered_.end()) {
+    return state_by(order->second, mark);
+  }
   const auto known = after_move_.find(mark.leaving_by());
   return known == after_move_.end() ? mark.state() : known->second;
+}
+
+// A destination that has lost its guest in the move keeps its mark. That shows a leader that the
+// source's copy is not the true one.
+bool DiskCopies::needs_no_mark(const Mark& mark) const {
+  if (!wire::has_files(mark.disks()) || mark.state() == Mark::KEPT) return false;
+  const Guest* guest = guest_of(mark);
+  const bool is_current = mark.state() == Mark::CURRENT;
+  if (!mark.is_sources()) {
+    return is_current && guest && !guest->inbound() && guest->state() == wire::GuestReport::RUNNING;
+  }
+  if (!guest) return is_current;
+  const MigrationPtr& move = guest->outbound();
+  return move ? move->spec().id() != mark.arrived_by() : !guest->is_handed_over();
+}
+
+// To delete a real VM has never deleted its files, and its owner may be about to start it anew.
+wire::DiskMark::State DiskCopies::state_by(const wire::SettleDisks& order, const Mark& mark) {
+  if (order.state() != Mark::SET_ASIDE || !wire::has_files(mark.disks()) || order.deletes_files()) {
+    return order.state();
+  }
+  return mark.state() == Mark::CURRENT ? Mark::UNMARKED : Mark::KEPT;
 }
 
 void DiskCopies::tick() {
   const wire::PoolsView view = machine_.view_pools();
   for (const Mark& mark : view.marks) {
     const Mark::State due = due_state(mark);
-    if (due != mark.state()) machine_.replace_mark(mark, due);
+    // Promise 6: anybody could start a VM from files that are at their paths.
+    const bool is_exposed = due == Mark::LEAVING && wire::has_files(mark.disks()) &&
+                            !mark.is_withdrawn() && !guest_of(mark);
+    if (due != mark.state() || is_exposed) machine_.replace_mark(mark, due);
   }
   if (!view.has_looked) return;
   std::erase_if(after_move_, [&](const auto& known) {
@@ -52,7 +80,8 @@ void DiskCopies::tick() {
   });
   std::erase_if(ordered_, [&](const auto& order) {
     return std::ranges::none_of(view.marks, [&](const Mark& mark) {
-      return key_of(mark) == order.first && wire::may_be_true(mark) && mark.state() != order.second;
+      return key_of(mark) == order.first && wire::may_be_true(mark) &&
+             mark.state() != state_by(order.second, mark);
     });
   });
 }
@@ -61,7 +90,7 @@ void DiskCopies::tick() {
 // copies may have writes that the other lacks. An order that is turned down has an outcome too,
 // with no report, and that says nothing of how the move ended.
 void DiskCopies::note_outcome(const wire::Outcome& outcome) {
-  if (outcome.role() != wire::SOURCE || !outcome.migration().vm().has_disks() ||
+  if (outcome.role() != wire::SOURCE || !wire::moves_disks(outcome.migration()) ||
       !outcome.has_last_report()) {
     return;
   }
@@ -81,7 +110,7 @@ void DiskCopies::note_proof(const std::string& proof) {
   }
 }
 
-void DiskCopies::note_deletion(const Guest::Key& key) { ordered_[key] = Mark::SET_ASIDE; }
+void DiskCopies::note_deletion(const Guest::Key& key) { ordered_[key].set_state(Mark::SET_ASIDE); }
 
 Result<> DiskCopies::settle(const wire::SettleDisks& order) {
   const Guest::Key key{VmId(order.vm()), Generation(order.generation())};
@@ -89,7 +118,7 @@ Result<> DiskCopies::settle(const wire::SettleDisks& order) {
     return fail("disks are settled as CURRENT or SET_ASIDE");
   }
   if (guests_.contains(key)) return fail("disks can't be settled while their guest is here");
-  ordered_[key] = order.state();
+  ordered_[key] = order;
   return {};
 }
 
@@ -102,7 +131,8 @@ void DiskCopies::add_to(wire::Report& report) const {
   const wire::PoolsView view = machine_.view_pools();
   for (const wire::DiskPool& pool : view.pools) *report.add_pools() = pool;
   for (const Mark& mark : view.marks) {
-    if (!guest_of(mark) && mark.state() != Mark::SET_ASIDE) *report.add_disks_in_doubt() = mark;
+    if (guest_of(mark) || mark.state() == Mark::SET_ASIDE || mark.state() == Mark::KEPT) continue;
+    *report.add_disks_in_doubt() = mark;
   }
 }
 

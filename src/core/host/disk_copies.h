@@ -14,6 +14,9 @@ namespace ferry::host {
 // operator's word, which a leader may pass on. One that is LEAVING becomes CURRENT only if no
 // destination can have marked its own. Evidence that dies with an agent leaves the copy in doubt,
 // which loses nothing.
+//
+// A real VM's files are their owner's. Their true copy has a mark only while a move concerns it, so
+// no shutdown, release or deletion of the guest can touch them.
 class DiskCopies {
  public:
   using Guests = std::map<Guest::Key, GuestPtr>;
@@ -35,13 +38,15 @@ class DiskCopies {
   using Mark = wire::DiskMark;
 
   Mark::State due_state(const Mark& mark) const;
+  bool needs_no_mark(const Mark& mark) const;
+  static Mark::State state_by(const wire::SettleDisks& order, const Mark& mark);
   const Guest* guest_of(const Mark& mark) const;
 
   Machine& machine_;
   const Guests& guests_;
   // What is known of copies whose marks have yet to show it.
   std::map<std::string, Mark::State> after_move_;  // by the migration that they were leaving by
-  std::map<Guest::Key, Mark::State> ordered_;
+  std::map<Guest::Key, wire::SettleDisks> ordered_;
 };
 
 }  // namespace ferry::host

@@ -58,6 +58,74 @@ class LocalDisks : public Rig {
   Mark mark;
 };
 
+// The same for a real VM's files. The fake's guest has no machine, which the rules don't look at.
+class LocalFiles : public LocalDisks {
+ protected:
+  LocalFiles() {
+    mark.mutable_disks()->add_files();
+    mark.set_arrived_by("m");
+    mark.set_is_sources(true);
+  }
+
+  void replace_mark(const Mark& /*old*/, Mark::State state) override {
+    mark.set_state(state);
+    mark.set_is_withdrawn(state != Mark::CURRENT && state != Mark::UNMARKED);
+  }
+  void settle_as_set_aside(bool deletes_files) {
+    wire::Orders orders;
+    wire::SettleDisks& order = *orders.add_settle_disks();
+    order.set_vm("vm");
+    order.set_generation(1);
+    order.set_state(Mark::SET_ASIDE);
+    order.set_deletes_files(deletes_files);
+    host->obey(orders);
+  }
+};
+
+TEST_F(LocalFiles, KeepTheirPathsUntilTheirMoveCompletes) {
+  commit();
+  EXPECT_FALSE(mark.is_withdrawn());
+  end_source(wire::Outcome::COMPLETED);
+  EXPECT_EQ(state_after_a_tick(), Mark::SET_ASIDE);
+}
+
+TEST_F(LocalFiles, NeedNoMarkOnceTheirGuestIsGivenBack) {
+  commit();
+  end_source(wire::Outcome::ABORTED);
+  EXPECT_EQ(state_after_a_tick(), Mark::UNMARKED);
+}
+
+TEST_F(LocalFiles, InDoubtAreWithdrawnAndKeepTheirHostUnsafe) {
+  EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
+  EXPECT_TRUE(mark.is_withdrawn());
+  EXPECT_FALSE(is_safe());
+}
+
+TEST_F(LocalFiles, InDoubtOutlastTheirGuestsDeletionUntilAnOperatorDeletesThemToo) {
+  settle_as_set_aside(/*deletes_files=*/false);
+  EXPECT_EQ(state_after_a_tick(), Mark::KEPT);
+  EXPECT_TRUE(is_safe());
+  EXPECT_TRUE(host->report().disks_in_doubt().empty());
+  settle_as_set_aside(/*deletes_files=*/true);
+  EXPECT_EQ(state_after_a_tick(), Mark::SET_ASIDE);
+}
+
+TEST_F(LocalFiles, ThatHaveArrivedKeepTheirMarkOnlyIfTheirGuestIsLost) {
+  mark.set_is_sources(false);
+  mark.set_state(Mark::CURRENT);
+  EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
+  create("vm");
+  EXPECT_EQ(state_after_a_tick(), Mark::UNMARKED);
+}
+
+TEST_F(LocalFiles, KeepAGuestFromAMoveThatDoesNotNameThem) {
+  const auto guest = create("vm");
+  *guest->says.mutable_disks() = mark.disks();
+  host->obey(move("m", wire::SOURCE));
+  EXPECT_FALSE(guest->outbound());
+  EXPECT_EQ(host->report().outcomes(0).cause(), wire::ORDER_OUTDATED);
+}
+
 TEST_F(LocalDisks, AreSetAsideWhenTheirMoveCompletes) {
   commit();
   end_source(wire::Outcome::COMPLETED);

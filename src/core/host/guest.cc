@@ -98,6 +98,7 @@ wire::GuestCondition Guest::condition() const {
   }
   if (!has_process()) return condition;
   if (stage_ >= Stage::kAttached) return supervised_condition();
+  if (inbound_ && inbound_->spec().has_disks()) return condition;  // it waits for those
   if (ticks_unheard_ >= Supervisor::kQueryTicks + Supervisor::kUnresponsiveTicks) {
     condition.set_trouble(wire::GuestCondition::UNRESPONSIVE);
     condition.set_reason("the guest has not answered since its agent started");

@@ -61,6 +61,10 @@ wire::Attempt<> Host::check_movable(const GuestPtr& guest, const wire::Migration
   if (ours.SerializeAsString() != spec.vm().SerializeAsString()) {
     return fail(wire::ORDER_OUTDATED, "the order describes another guest");
   }
+  // A leader of an earlier release names none.
+  if (!wire::are_same_files(condition.disks(), spec.disks())) {
+    return fail(wire::ORDER_OUTDATED, "the order does not name the local disks that it has now");
+  }
   return {};
 }
 

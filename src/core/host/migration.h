@@ -48,6 +48,8 @@ class Migration {
   virtual void refuse(const wire::Reason& /*reason*/) {}
   virtual void on_route(const wire::Orders::Route& /*route*/) {}
   virtual void set_bandwidth(uint32_t /*mbit*/) {}
+  // Its guest's process has never answered any agent. See Destination::on_guest_awaited().
+  virtual void on_guest_awaited() {}
   // Called once the Host has taken the outcome.
   virtual void retire() {}
 

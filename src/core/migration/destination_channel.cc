@@ -74,7 +74,7 @@ void Destination::keep_channel(Time now) {
     // The next epoch waits for installs in progress, so that no page admitted under the old epoch
     // is written under the new one.
     if (now < down->dial_at || !gate_.idle()) return;
-    if (phase() == DestinationPhase::kPrepared && !may_dial_early_ &&
+    if (phase() == DestinationPhase::kPrepared && !may_dial_early_ && !lacks_guest_ &&
         !(prepared_ && passes(HoldPoint::kPrepare))) {
       return;
     }

@@ -8,9 +8,23 @@ void Destination::on_disk_job(DiskJob job, Time now) {
   if (disks_) disks_->on_job(job, now);
 }
 
-Result<> Destination::on_disk_round(uint64_t round) {
+// No source has been told of a guest here, so none has said to proceed.
+void Destination::on_guest_awaited() {
+  if (!spec().has_disks() || phase() != DestinationPhase::kPrepared || reserving_ || prepared_) {
+    return;
+  }
+  lacks_guest_ = true;
+  disks_.value().on_guest_awaited();
+}
+
+void Destination::on_guest_up() {
+  lacks_guest_ = false;
+  if (disks_) disks_->on_guest_up();
+}
+
+Result<> Destination::on_disk_round(uint64_t round, bool calls_for_guest) {
   if (!disks_ || pulls_final_pages()) return fail("a round out of turn");
-  return disks_->on_round(round);
+  return disks_->on_round(round, calls_for_guest);
 }
 
 Result<> Destination::take_blocks(uint32_t lane, const wire::Pages& answer, DiskBytes blocks,

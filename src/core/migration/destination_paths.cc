@@ -170,7 +170,8 @@ std::string Destination::obstacle(Time now) const {
 }
 
 void Destination::report_delay(wire::MigrationReport& report, Time now) const {
-  if (phase() == DestinationPhase::kPrepared && !has_memory()) {
+  const bool copies_disks_first = disks_ && disks_->keeps_guest_waiting();
+  if (phase() == DestinationPhase::kPrepared && !has_memory() && !copies_disks_first) {
     report.set_hindrance(reserving_ || prepared_ ? wire::RESERVATION_SLOW : wire::START_SLOW);
   }
   // A guest whose pages can't be written stands still, however many redials succeed.

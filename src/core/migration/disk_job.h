@@ -27,17 +27,25 @@ struct DiskJob {
     // Destination: makes its copy, or finds the one that an earlier agent made. Fills in `at`.
     kOpen,
     // Source: asks the guest for the round `at` (guest.proto), and for round 0 then finds the
-    // files' data. Fills in `data`, `to` and `is_last`.
+    // files' data, but for that of `at.bases`. Fills in `data`, `to`, `is_last` and `file_bytes`.
     kList,
     // Source: reads `data`, and moves those blocks that have only zeros to `zeros`. Fills in
     // `bytes`.
     kRead,
-    // Destination: writes `bytes` to `data`, and clears `zeros`.
+    // Destination: writes `bytes` to `data`, and clears `zeros`. They are of the round `at`.
     kWrite,
     // Destination: syncs every write that has ended, and only then notes `at` for the next agent.
+    // At the end of a round it first gives each file the size in `file_bytes`.
     kSync,
     // Either: durably changes its copy's mark to `mark`.
     kMark,
+    // The rest are only for a real VM's files.
+    // Destination: fills in `at.bases`. Source: fails unless its own bases have those digests.
+    kDigest,
+    // Destination: puts the files at their paths, and lets the VM's QEMU start.
+    kPublish,
+    // Source: limits the VM's writes to `bytes_per_s`, for a moment.
+    kLimit,
   };
 
   Kind kind = Kind::kOpen;
@@ -49,6 +57,8 @@ struct DiskJob {
   DiskBytes bytes;
   bool is_last = false;
   wire::DiskMark::State mark = wire::DiskMark::UNMARKED;
+  std::vector<uint64_t> file_bytes;
+  uint64_t bytes_per_s = 0;
   std::string failure;  // empty if it has succeeded
 };
 

@@ -26,9 +26,15 @@ bool lie_within(const PageRanges& ranges, PageRange bounds) {
 
 }  // namespace
 
-Result<> DiskReceiver::on_round(uint64_t round) {
-  if (!has_told_ || is_announced_ || round != synced_.round()) return fail("a round out of turn");
+Result<> DiskReceiver::on_round(uint64_t round, bool calls_for_guest) {
+  if (!has_told_ || is_announced_ || round != synced_.round() || (calls_for_guest && round == 0)) {
+    return fail("a round out of turn");
+  }
   is_announced_ = true;
+  if (calls_for_guest && guest_ == Guest::kAwaitsDisks) {
+    guest_ = Guest::kStarting;
+    work_.jobs.push_back({.kind = Kind::kPublish});
+  }
   return {};
 }
 
@@ -84,12 +90,16 @@ Result<DiskReceiver::Answered> DiskReceiver::on_answer(const wire::Pages& answer
   has_asked_for_all_ |= asked.round == synced_.round() && (is_surplus || span.end == blocks_);
   if (is_surplus) return Answered{asked.blocks, 0};
 
+  if (span.end == blocks_) {
+    file_bytes_.assign(answer.disk().file_bytes().begin(), answer.disk().file_bytes().end());
+  }
   const bool changes_nothing = data->empty() && zeros->empty();
   spans_.emplace(span.begin, Span{span.end, data_blocks, changes_nothing});
   if (!changes_nothing) {
     ++writes_;
     work_.jobs.push_back({.kind = Kind::kWrite,
                           .id = span.begin,
+                          .at = synced_,
                           .data = std::move(*data),
                           .zeros = std::move(*zeros),
                           .bytes = std::move(bytes)});
@@ -105,6 +115,9 @@ void DiskReceiver::on_job(const DiskJob& job, Time now) {
   if (job.kind == Kind::kOpen && is_done) {
     is_open_ = true;
     synced_ = job.at;
+  } else if (job.kind == Kind::kDigest && is_done) {
+    bases_ = Bases::kKnown;
+    digests_ = job.at;
   } else if (job.kind == Kind::kWrite) {
     --writes_;
     spans_.at(job.id).is_written = is_done;
@@ -144,13 +157,29 @@ DiskReceiver::Work DiskReceiver::poll(Goal goal, bool has_channel, Time now) {
       spans_.clear();  // beyond a gap, so they will come again
       unsynced_blocks_ = 0;
     }
-    if (goal == Goal::kCopy && has_channel && is_open_ && !is_draining_ &&
+    if (goal == Goal::kCopy && is_open_ && knows_its_bases() && has_channel && !is_draining_ &&
         !std::exchange(has_told_, true)) {
-      work_.position_to_tell = synced_;
+      tell_position();
     }
   }
   mend_mark(goal, now);
   return std::exchange(work_, {});
+}
+
+// To read a large base takes minutes, and is no sign of a pool that hangs.
+bool DiskReceiver::knows_its_bases() {
+  if (synced_.round() > 0) return true;
+  if (bases_ == Bases::kUnread) {
+    bases_ = Bases::kReading;
+    work_.jobs.push_back({.kind = Kind::kDigest});
+  }
+  return bases_ == Bases::kKnown;
+}
+
+void DiskReceiver::tell_position() {
+  wire::DiskPosition& told = work_.position_to_tell.emplace(synced_);
+  if (synced_.round() == 0) *told.mutable_bases() = digests_.bases();
+  told.set_lacks_guest(guest_ != Guest::kUp);
 }
 
 void DiskReceiver::sync_if_due() {
@@ -168,7 +197,9 @@ void DiskReceiver::sync_if_due() {
                       count >= kSpansWorthASync || (is_draining_ && writes_ == 0);
   if (count == 0 || !is_due) return;
   is_syncing_ = true;
-  wire::DiskPosition& next = work_.jobs.emplace_back(DiskJob{.kind = Kind::kSync}).at;
+  DiskJob& job = work_.jobs.emplace_back(DiskJob{.kind = Kind::kSync});
+  if (to == blocks_) job.file_bytes = file_bytes_;
+  wire::DiskPosition& next = job.at;
   next.set_round(synced_.round() + (to == blocks_ ? 1 : 0));
   next.set_from(to == blocks_ ? 0 : to);
   next.set_data_blocks(synced_.data_blocks() + data_blocks);

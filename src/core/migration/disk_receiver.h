@@ -38,11 +38,19 @@ class DiskReceiver {
   };
 
   // With `may_be_marked`, an earlier agent may have marked the copy as current.
-  DiskReceiver(uint64_t blocks, bool may_be_marked)
-      : blocks_(blocks), mark_(may_be_marked ? Mark::kUnknown : Mark::kArriving) {}
+  DiskReceiver(uint64_t blocks, bool may_be_marked, bool has_a_base = false)
+      : blocks_(blocks),
+        bases_(has_a_base ? Bases::kUnread : Bases::kKnown),
+        mark_(may_be_marked ? Mark::kUnknown : Mark::kArriving) {}
+
+  // A real VM's QEMU can't open its files before they are nearly whole. Between these two calls the
+  // source is told that there is no guest here, and so does not begin on the memory.
+  void on_guest_awaited() { guest_ = Guest::kAwaitsDisks; }
+  void on_guest_up() { guest_ = Guest::kUp; }
+  bool keeps_guest_waiting() const { return guest_ == Guest::kAwaitsDisks; }
 
   // Each fails if the source has broken the protocol.
-  Result<> on_round(uint64_t round);
+  Result<> on_round(uint64_t round, bool calls_for_guest = false);
   Result<Answered> on_answer(const wire::Pages& answer, DiskBytes bytes);
   void on_job(const DiskJob& job, Time now);
   void on_channel_closed();
@@ -68,6 +76,8 @@ class DiskReceiver {
 
  private:
   enum class Mark { kArriving, kUnknown, kCurrent };
+  enum class Bases { kUnread, kReading, kKnown };
+  enum class Guest { kAwaitsDisks, kStarting, kUp };
   struct Asked {
     uint32_t lane = 0;
     uint64_t round = 0;
@@ -80,17 +90,23 @@ class DiskReceiver {
   };
 
   bool is_new(PageRange span) const;
+  bool knows_its_bases();
+  void tell_position();
   void sync_if_due();
   void on_synced(const wire::DiskPosition& position);
   void mend_mark(Goal goal, Time now);
 
   const uint64_t blocks_;
   Work work_;
+  Bases bases_;
+  wire::DiskPosition digests_;  // only its `bases`
+  Guest guest_ = Guest::kUp;
   bool is_opening_ = false;
   bool is_open_ = false;
   wire::DiskPosition synced_;
-  std::map<uint64_t, Span> spans_;  // beyond that, by their first blocks
-  uint64_t unsynced_blocks_ = 0;    // of those spans, and of the fetches
+  std::map<uint64_t, Span> spans_;    // beyond that, by their first blocks
+  uint64_t unsynced_blocks_ = 0;      // of those spans, and of the fetches
+  std::vector<uint64_t> file_bytes_;  // from the round's last span
   size_t writes_ = 0;
   bool is_syncing_ = false;
 

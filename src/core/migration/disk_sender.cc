@@ -18,8 +18,9 @@ constexpr size_t kRangesToListAhead = 1024;
 constexpr uint64_t kFewBlocks = 256 * kKiB / kPageBytes;
 constexpr uint32_t kMostFutileRounds = 5;
 constexpr uint32_t kMostLongStops = 3;
-// Between short rounds, each of which costs the destination a sync.
-constexpr Duration kRest = 20ms;
+constexpr uint32_t kFutileRoundsToSlow = 2;
+// It may have to read a base first, and libvirt may be slow to start its QEMU.
+constexpr Duration kTimeToStartGuest = 5min;
 
 bool rise_within(const PageRanges& ranges, PageRange bounds) {
   for (const PageRange& range : ranges) {
@@ -39,6 +40,11 @@ PageRanges all_but(const PageRanges& ranges, PageRange bounds) {
   return rest;
 }
 
+wire::Cause cause_of_failed(Kind kind) {
+  if (kind == Kind::kDigest) return wire::HOSTS_DISAGREE;
+  return kind == Kind::kList ? wire::WRITES_UNTRACKED : wire::SOURCE_FAILED;
+}
+
 }  // namespace
 
 Result<> DiskSender::on_synced(const wire::DiskPosition& position, Time now) {
@@ -50,10 +56,21 @@ Result<> DiskSender::on_synced(const wire::DiskPosition& position, Time now) {
     }
     is_whole_ = round_->is_last;
     judge_round(now);
+    await_guest(position.lacks_guest(), now);
     round_.reset();
   }
+  limit_.on_progress(now);
   next_ = position;
   return {};
+}
+
+void DiskSender::await_guest(bool is_lacking, Time now) {
+  has_converged_ |= is_short_ && !is_lacking;
+  if (!is_lacking) return called_at_.reset();
+  if (is_short_ && !called_at_) called_at_ = now;
+  if (called_at_ && now - *called_at_ > kTimeToStartGuest) {
+    failure_ = because(wire::START_SLOW, "its destination");
+  }
 }
 
 // For example, rounds of 900, 200, 60 and 55 MiB at 500 MiB/s are short from the last on: it took
@@ -62,22 +79,25 @@ void DiskSender::judge_round(Time now) {
   const uint64_t blocks = round_->data_blocks;
   const Duration took = now - round_->began_at;
   const bool has_shrunk = blocks < least_round_blocks_ / 5 * 4;
-  const bool is_quick = took <= longest_short_round_;
+  const bool is_quick = took <= conditions_.longest_short_round;
   is_short_ = blocks <= kFewBlocks || (is_quick && !has_shrunk);
-  has_converged_ |= is_short_;
-  if (is_short_) rest_until_ = now + kRest;
+  if (is_short_) rest_until_ = now + conditions_.rest;
   if (is_short_ || round_->is_hindered) {
     futile_rounds_ = 0;
     least_round_blocks_ = is_short_ ? blocks : UINT64_MAX;
   } else if (has_shrunk) {
     futile_rounds_ = 0;
     least_round_blocks_ = blocks;
+  } else if (conditions_.may_slow_writes && futile_rounds_ + 1 >= kFutileRoundsToSlow &&
+             limit_.tighten(blocks * kPageBytes, took)) {
+    futile_rounds_ = 0;
+    least_round_blocks_ = UINT64_MAX;  // the next round was written before this limit
   } else if (++futile_rounds_ == kMostFutileRounds) {
     failure_ = because(wire::GUEST_UNMOVABLE,
                        fmt::format("it writes to its local disks as fast as they are copied: a "
                                    "round still has {} MiB, and takes {:.1f} s",
                                    blocks * kPageBytes / kMiB, to_seconds(took)));
-  } else if (has_converged_ && futile_rounds_ == 1) {
+  } else if ((has_converged_ || called_at_) && futile_rounds_ == 1) {
     least_round_blocks_ = blocks;  // a burst after short rounds is to be measured against itself
   }
 }
@@ -85,6 +105,7 @@ void DiskSender::judge_round(Time now) {
 Result<> DiskSender::on_fetch(uint32_t lane, const wire::Fetch& fetch, Time now) {
   if (fetch.disk_blocks() > wire::kMaxBulkFramePages) return fail("an oversized fetch");
   if (fetches_.size() >= kMostFetches) return fail("too many fetches at once");
+  limit_.on_progress(now);
   fetches_.push_back({lane, now, fetch.id(), fetch.disk_round(), fetch.disk_blocks()});
   return {};
 }
@@ -96,6 +117,7 @@ void DiskSender::on_channel_closed() {
   fetches_.clear();
   reads_.clear();
   rest_until_.reset();
+  called_at_.reset();
   work_.answers.clear();
   is_whole_ = is_short_ = false;
   least_round_blocks_ = UINT64_MAX;
@@ -115,13 +137,13 @@ void DiskSender::on_stop_too_long() {
 void DiskSender::on_job(DiskJob job) {
   if (job.kind == Kind::kRead) --unfinished_reads_;
   if (job.kind == Kind::kList && (!listing_ || listing_->job != job.id)) return;
+  if (job.kind == Kind::kLimit) return limit_.on_answer(/*is_set=*/job.failure.empty());
+  if (job.kind == Kind::kDigest && comparing_ != job.id) return;
   if (!job.failure.empty()) {
-    if (failure_.empty()) {
-      failure_ = because(job.kind == Kind::kList ? wire::WRITES_UNTRACKED : wire::SOURCE_FAILED,
-                         job.failure);
-    }
+    if (failure_.empty()) failure_ = because(cause_of_failed(job.kind), job.failure);
     return;
   }
+  if (job.kind == Kind::kDigest) comparing_ = 0;
   is_open_ |= job.kind == Kind::kOpen;
   is_marked_ |= job.kind == Kind::kMark;
   if (job.kind == Kind::kList) take_list(job);
@@ -139,6 +161,7 @@ void DiskSender::take_list(const DiskJob& job) {
   }
   round_->listed.insert(round_->listed.end(), job.data.begin(), job.data.end());
   round_->listed_to = job.to;
+  round_->file_bytes = job.file_bytes;
   round_->is_last |= job.is_last && is_in_stop;
 }
 
@@ -147,7 +170,7 @@ DiskJob& DiskSender::add_job(Kind kind) {
 }
 
 DiskSender::Work DiskSender::poll(const Conditions& conditions, Time now) {
-  longest_short_round_ = conditions.longest_short_round;
+  conditions_ = conditions;
   if (rest_until_ && (now >= *rest_until_ || is_stopped_)) rest_until_.reset();
   if (failure_.empty() && conditions.may_go_on) {
     if (!std::exchange(is_opening_, true)) add_job(Kind::kOpen);
@@ -155,7 +178,7 @@ DiskSender::Work DiskSender::poll(const Conditions& conditions, Time now) {
       add_job(Kind::kMark).mark = wire::DiskMark::LEAVING;
     }
     if (next_ && is_open_ && !is_whole_ && !rest_until_ &&
-        (conditions.may_begin || next_->round() > 0 || next_->from() > 0)) {
+        (conditions.may_begin || next_->round() > 0 || next_->from() > 0) && agrees_on_bases()) {
       begin_round(now);
     }
   }
@@ -163,11 +186,34 @@ DiskSender::Work DiskSender::poll(const Conditions& conditions, Time now) {
     serve_fetches();
     ask_for_list();
   }
+  renew_limit(conditions, now);
   if (round_) round_->is_hindered |= conditions.is_hindered;
   return std::exchange(work_, {});
 }
 
-Time DiskSender::deadline() const { return rest_until_.value_or(Time::max()); }
+// A guest whose move is told to wait gets its speed back, so its rounds then say nothing.
+void DiskSender::renew_limit(const Conditions& conditions, Time now) {
+  if (round_ && limit_.bytes_per_s() > 0 && !conditions.may_begin) round_->is_hindered = true;
+  const bool is_wanted =
+      failure_.empty() && conditions.may_begin && conditions.may_go_on && !is_stopped_;
+  if (limit_.poll(is_wanted, now)) add_job(Kind::kLimit).bytes_per_s = limit_.bytes_per_s();
+}
+
+Time DiskSender::deadline() const {
+  return std::min(rest_until_.value_or(Time::max()), limit_.deadline());
+}
+
+// Promise 6: round 0 leaves out a base only if the destination's has the same digest as ours.
+bool DiskSender::agrees_on_bases() {
+  if (next_->round() > 0) return true;
+  if (!std::ranges::equal(next_->bases(), claimed_.bases())) {
+    *claimed_.mutable_bases() = next_->bases();
+    DiskJob& job = add_job(Kind::kDigest);
+    job.at = claimed_;
+    comparing_ = job.id;
+  }
+  return comparing_ == 0;
+}
 
 // The announcement does not wait for the list, so that in a stop the fetches are there by then.
 void DiskSender::begin_round(Time now) {
@@ -178,6 +224,7 @@ void DiskSender::begin_round(Time now) {
                  .is_hindered = next_->from() > 0};
   next_.reset();
   work_.round_to_announce = round_->number;
+  work_.calls_for_guest = called_at_.has_value();
 }
 
 void DiskSender::ask_for_list() {
@@ -186,6 +233,7 @@ void DiskSender::ask_for_list() {
     return;
   }
   DiskJob& job = add_job(Kind::kList);
+  if (round_->number == 0) job.at = claimed_;
   job.at.set_round(round_->number);
   job.at.set_from(round_->listed_to);
   listing_ = Listing{job.id, is_stopped_};
@@ -220,6 +268,10 @@ void DiskSender::serve_fetches() {
     answer.pages.mutable_disk()->set_from(round.sent_to);
     round.sent_to = round.listed.empty() ? round.listed_to : round.listed.front().begin;
     answer.pages.mutable_disk()->set_to(round.sent_to);
+    if (round.sent_to == blocks_) {
+      answer.pages.mutable_disk()->mutable_file_bytes()->Add(round.file_bytes.begin(),
+                                                             round.file_bytes.end());
+    }
     if (taken.empty()) {
       finish(std::move(answer), DiskJob());
       continue;

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "core/migration/disk_job.h"
+#include "core/migration/write_limit.h"
 #include "wire/lane.pb.h"
 #include "wire/reason.h"
 
@@ -31,10 +32,13 @@ class DiskSender {
     bool may_go_on = false;
     bool is_hindered = false;  // by other traffic, so that a long round says nothing of the guest
     Duration longest_short_round{};
+    Duration rest = 20ms;  // between short rounds, each of which costs the destination a sync
+    bool may_slow_writes = false;
   };
   struct Work {
     std::vector<DiskJob> jobs;
     std::optional<uint64_t> round_to_announce;
+    bool calls_for_guest = false;  // with that: the destination is to start a real VM's QEMU
     std::vector<Answer> answers;
   };
 
@@ -55,13 +59,14 @@ class DiskSender {
   Work poll(const Conditions& conditions, Time now);
   Time deadline() const;
 
-  // Rounds have been short, so the move of the memory may begin.
+  // Rounds have been short, and the destination has a guest, so the move of the memory may begin.
   bool has_converged() const { return has_converged_; }
   // A stop would need only one short round, and the copy is marked as leaving.
   bool allows_stop() const { return is_marked_ && is_short_ && next_.has_value(); }
   bool is_whole() const { return is_whole_; }
   // Why the move must be aborted, unless it is empty.
   const wire::Reason& failure() const { return failure_; }
+  Duration slowed_for() const { return limit_.slowed_for(); }
 
  private:
   struct Round {
@@ -72,7 +77,8 @@ class DiskSender {
     bool is_hindered = false;
     bool is_last = false;
     uint64_t data_blocks = 0;
-    std::deque<PageRange> listed;  // between sent_to and listed_to
+    std::deque<PageRange> listed;      // between sent_to and listed_to
+    std::vector<uint64_t> file_bytes;  // as in the latest list
   };
   struct Asked {
     uint32_t lane = 0;
@@ -87,6 +93,7 @@ class DiskSender {
   };
 
   DiskJob& add_job(DiskJob::Kind kind);
+  bool agrees_on_bases();
   void begin_round(Time now);
   void ask_for_list();
   void take_list(const DiskJob& job);
@@ -94,6 +101,8 @@ class DiskSender {
   static Answer answer_to(const Asked& asked);
   void finish(Answer answer, const DiskJob& read);
   void judge_round(Time now);
+  void await_guest(bool is_lacking, Time now);
+  void renew_limit(const Conditions& conditions, Time now);
 
   const uint64_t blocks_;
   Work work_;
@@ -102,6 +111,9 @@ class DiskSender {
   bool is_open_ = false;
   bool is_marking_ = false;
   bool is_marked_ = false;
+  // The bases that the destination last said it has, and the job that compares them with ours.
+  wire::DiskPosition claimed_;
+  uint64_t comparing_ = 0;
 
   // On this channel. After the destination's first word, exactly one of the first two is set.
   std::optional<wire::DiskPosition> next_;
@@ -111,12 +123,14 @@ class DiskSender {
   std::map<uint64_t, Answer> reads_;  // by job
   size_t unfinished_reads_ = 0;       // those of earlier channels too
   std::optional<Time> rest_until_;
+  std::optional<Time> called_at_;  // for the destination's guest, which it still lacks
 
   bool is_stopped_ = false;
   bool is_whole_ = false;
   bool is_short_ = false;  // the latest round
   bool has_converged_ = false;
-  Duration longest_short_round_{};
+  Conditions conditions_;  // at the last poll
+  WriteLimit limit_;
   uint64_t least_round_blocks_ = UINT64_MAX;  // since the latest short round
   uint32_t futile_rounds_ = 0;
   uint32_t long_stops_ = 0;

@@ -19,8 +19,10 @@ Result<> check_spec(const wire::VmSpec& spec) {
   if (spec.vcpus() == 0 || spec.vcpus() > kMaxVcpus) return fail("its vCPUs are out of range");
   if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("its description is too long");
   if (spec.has_disks()) {
-    if (spec.has_machine()) return fail("a real VM can't have local disks yet");
-    if (spec.disks().blocks_size() > 1) return fail("a model guest has only one disk");
+    if (spec.has_machine()) return fail("a real VM's local disks are those of its XML");
+    if (spec.disks().blocks_size() > 1 || wire::has_files(spec.disks())) {
+      return fail("a model guest has only one disk");
+    }
     if (Result<> valid = wire::check_disks(spec.disks()); !valid) return valid;
   }
   return wire::check_regions(spec);
@@ -37,6 +39,12 @@ Result<> check_order(const wire::Orders::Migrate& order) {
   if (spec.ByteSizeLong() > kMaxSpecBytes) return fail("the migration's description is too long");
   if (order.ticket().size() < kMinTicketBytes || order.ticket().size() > kMaxTicketBytes) {
     return fail("the ticket has the wrong length");
+  }
+  if (spec.has_disks()) {
+    if (!spec.vm().has_machine() || !wire::has_files(spec.disks())) {
+      return fail("only a real VM's move names local files");
+    }
+    if (Result<> valid = wire::check_disks(spec.disks()); !valid) return valid;
   }
   return check_spec(spec.vm());
 }

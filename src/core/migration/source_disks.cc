@@ -2,6 +2,12 @@
 #include "core/migration/source.h"
 
 namespace ferry::migration {
+namespace {
+
+// Each round costs QEMU a dozen commands, one of which stalls it for up to a few milliseconds.
+constexpr Duration kRestOfARealVm = 100ms;
+
+}  // namespace
 
 void Source::on_disk_job(DiskJob job, Time /*now*/) {
   job.failure = printable(job.failure);
@@ -29,16 +35,19 @@ void Source::copy_disks(Time now) {
   const auto* agreed = std::get_if<Agreed>(&channel_);
   const bool sends_pages = agreed != nullptr && agreed->proceeding && !agreed->ready;
   // A short round should fit into a stop with time to spare.
-  DiskSender::Work work =
-      disks_->poll({.may_begin = allowed_ && !told_to_wait_,
-                    .may_go_on = !committed() && lanes_are_up() && may_hand_over(),
-                    .is_hindered = is_congested(now) || sends_pages,
-                    .longest_short_round = patience().proof_limit(now) * 3 / 5},
-                   now);
+  DiskSender::Conditions conditions{.may_begin = allowed_ && !told_to_wait_,
+                                    .may_go_on = !committed() && lanes_are_up() && may_hand_over(),
+                                    .is_hindered = is_congested(now) || sends_pages,
+                                    .longest_short_round = patience().proof_limit(now) * 3 / 5,
+                                    .may_slow_writes = spec().may_slow_writes()};
+  if (spec().has_disks()) conditions.rest = kRestOfARealVm;
+  DiskSender::Work work = disks_->poll(conditions, now);
   for (DiskJob& job : work.jobs) emit(std::move(job));
   if (work.round_to_announce) {
     if (!sends_pages) pacer_.forget_round();  // the link was idle, and not slow
-    send(kUrgentLane, now).message.set_disk_round(*work.round_to_announce);
+    wire::LaneMessage& message = send(kUrgentLane, now).message;
+    message.set_disk_round(*work.round_to_announce);
+    message.set_rounds_are_short(work.calls_for_guest);
   }
   for (DiskSender::Answer& answer : work.answers) {
     if (!std::exchange(pacing_, true)) pacer_.start(now);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <iterator>
 #include <utility>
 
 #include "base/check.h"
@@ -40,14 +41,46 @@ Result<> transfer(Call call, int fd, Byte* bytes, size_t size, off_t offset) {
   return {};
 }
 
-Result<> clear(int fd, off_t offset, size_t bytes) {
-  const auto length = static_cast<off_t>(bytes);
-  if (::fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length) == 0) return {};
-  if (errno != EOPNOTSUPP) return fail_with_errno("a local disk has failed");
-  for (off_t at = offset; at < offset + length; at += offset_of(1)) {
-    if (auto done = transfer(::pwrite, fd, kZeros.bytes.data(), kPageBytes, at); !done) return done;
+// Leaves alone the bytes beyond the file's end. A read that ends within a block has met that end,
+// and a direct read from there would be refused.
+Result<> read_to_end(int fd, std::byte* bytes, size_t size, off_t offset) {
+  while (size > 0) {
+    const ssize_t count = ::pread(fd, bytes, size, offset);
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) return fail_with_errno("a local disk has failed");
+    if (count == 0 || static_cast<size_t>(count) % kPageBytes != 0) break;
+    bytes += count;
+    offset += count;
+    size -= static_cast<size_t>(count);
   }
   return {};
+}
+
+Result<> write_zeros(int fd, off_t offset, size_t bytes) {
+  // A block device that can't discard has only the second.
+  for (const int how : {FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE}) {
+    if (::fallocate(fd, how | FALLOC_FL_KEEP_SIZE, offset, static_cast<off_t>(bytes)) == 0) {
+      return {};
+    }
+    if (errno != EOPNOTSUPP) return fail_with_errno("a local disk has failed");
+  }
+  for (size_t at = 0; at < bytes; at += kPageBytes) {
+    Result<> done =
+        transfer(::pwrite, fd, kZeros.bytes.data(), std::min<size_t>(bytes - at, kPageBytes),
+                 offset + static_cast<off_t>(at));
+    if (!done) return done;
+  }
+  return {};
+}
+
+Result<uint64_t> size_of(int fd) {
+  struct stat about{};
+  if (::fstat(fd, &about) != 0) return fail_with_errno("a local disk has failed");
+  return static_cast<uint64_t>(about.st_size);
+}
+
+size_t bytes_before(uint64_t end, off_t offset, size_t bytes) {
+  return std::min<uint64_t>(bytes, end - std::min(end, static_cast<uint64_t>(offset)));
 }
 
 Result<Fd> open_file(const std::filesystem::path& path, uint64_t blocks, DiskFiles::Use use) {
@@ -94,6 +127,25 @@ Result<DiskFiles> DiskFiles::open(const std::filesystem::path& folder,
   return all;
 }
 
+DiskFiles DiskFiles::of(const std::filesystem::path& folder, const wire::LocalDisks& disks,
+                        std::vector<Fd> fds) {
+  DiskFiles all;
+  all.folder_ = folder;
+  uint64_t first = 0;
+  for (int disk = 0; disk < disks.files_size(); ++disk) {
+    all.files_.push_back({std::move(fds.at(static_cast<size_t>(disk))),
+                          {first, first + disks.blocks(disk)},
+                          disks.files(disk)});
+    first += disks.blocks(disk);
+  }
+  return all;
+}
+
+size_t DiskFiles::File::within_size(off_t offset, size_t bytes) const {
+  if (!named || is(wire::DiskFile::GROWING)) return bytes;
+  return bytes_before(named->bytes(), offset, bytes);
+}
+
 Result<> DiskFiles::for_each_part(const PageRanges& ranges, const Visit& visit) const {
   for (const PageRange& range : ranges) {
     FERRY_CHECK(range.end <= files_.back().blocks.end);
@@ -102,7 +154,7 @@ Result<> DiskFiles::for_each_part(const PageRanges& ranges, const Visit& visit) 
                            std::min(range.end, file.blocks.end)};
       if (part.empty()) continue;
       Result<> done =
-          visit(file.fd.get(), offset_of(part.begin - file.blocks.begin), part.size() * kPageBytes);
+          visit(file, offset_of(part.begin - file.blocks.begin), part.size() * kPageBytes);
       if (!done) return done;
     }
   }
@@ -114,9 +166,16 @@ Result<> DiskFiles::for_each_part(const PageRanges& ranges, const Visit& visit) 
 Result<> DiskFiles::find_data(DiskJob& job) const {
   job.data.clear();
   job.to = job.at.from();
-  for (const File& file : files_) {
+  for (int disk = 0; disk < std::ssize(files_); ++disk) {
+    const File& file = files_[static_cast<size_t>(disk)];
+    const bool is_there_already = disk < job.at.bases_size() && !job.at.bases(disk).empty();
+    if (is_there_already || file.is(wire::DiskFile::DEVICE)) {
+      // A device does not tell of its holes.
+      if (!is_there_already) migration::append_range(job.data, {job.to, file.blocks.end});
+      job.to = std::max(job.to, file.blocks.end);
+    }
     while (job.to < file.blocks.end) {
-      if (job.data.size() == kMostRangesListed) return {};
+      if (job.data.size() >= kMostRangesListed) return {};
       const off_t data = ::lseek(file.fd.get(), offset_of(job.to - file.blocks.begin), SEEK_DATA);
       if (data < 0 && errno == ENXIO) {
         job.to = file.blocks.end;
@@ -139,8 +198,10 @@ Result<> DiskFiles::read(DiskJob& job) const {
   const auto blocks = std::make_shared<std::vector<DiskBlock>>(migration::count_pages(wanted));
   // Safe: the parts add up to the vector's size, and a block has no padding.
   auto* next = reinterpret_cast<std::byte*>(blocks->data());
-  Result<> done = for_each_part(wanted, [&](int fd, off_t offset, size_t bytes) {
-    return transfer(::pread, fd, std::exchange(next, next + bytes), bytes, offset);
+  Result<> done = for_each_part(wanted, [&](const File& file, off_t offset, size_t bytes) {
+    std::byte* into = std::exchange(next, next + bytes);
+    return file.named ? read_to_end(file.fd.get(), into, bytes, offset)
+                      : transfer(::pread, file.fd.get(), into, bytes, offset);
   });
   if (!done) return done;
 
@@ -164,17 +225,62 @@ Result<> DiskFiles::write(const DiskJob& job) const {
   FERRY_CHECK(migration::count_pages(job.data) == (job.bytes ? job.bytes->size() : 0));
   // Safe: as in read().
   const auto* next = job.bytes ? reinterpret_cast<const std::byte*>(job.bytes->data()) : nullptr;
-  Result<> done = for_each_part(job.data, [&](int fd, off_t offset, size_t bytes) {
-    return transfer(::pwrite, fd, std::exchange(next, next + bytes), bytes, offset);
+  // Other VMs may use a base once round 0 has ended.
+  const auto is_shared = [&](const File& file) {
+    return !file.fd || (file.is(wire::DiskFile::BASE) && job.at.round() > 0);
+  };
+  const Result<> done =
+      for_each_part(job.data, [&](const File& file, off_t offset, size_t bytes) -> Result<> {
+        if (is_shared(file)) return fail("the source has sent blocks for a base that is in place");
+        return transfer(::pwrite, file.fd.get(), std::exchange(next, next + bytes),
+                        file.within_size(offset, bytes), offset);
+      });
+  if (!done) return done;
+  return for_each_part(job.zeros, [&](const File& file, off_t offset, size_t bytes) {
+    return is_shared(file) ? Result<>() : clear(file, offset, bytes);
   });
-  if (done) done = for_each_part(job.zeros, clear);
-  return done;
+}
+
+// What lies beyond a file's end is zeros already, and stays so if the file grows.
+Result<> DiskFiles::clear(const File& file, off_t offset, size_t bytes) {
+  size_t length = file.within_size(offset, bytes);
+  if (file.is(wire::DiskFile::GROWING)) {
+    const Result<uint64_t> size = size_of(file.fd.get());
+    if (!size) return fail(size.error());
+    length = bytes_before(*size, offset, bytes);
+  }
+  return length == 0 ? Result<>() : write_zeros(file.fd.get(), offset, length);
+}
+
+// The source took these sizes after the round was closed. So whatever this cuts off was written
+// later, and comes again in the next round.
+Result<> DiskFiles::set_sizes(const std::vector<uint64_t>& file_bytes) const {
+  if (file_bytes.size() != files_.size()) return fail("the source has not told its files' sizes");
+  for (size_t disk = 0; disk < files_.size(); ++disk) {
+    const File& file = files_[disk];
+    const wire::DiskFile& named = file.named.value();
+    const uint64_t bytes = file_bytes[disk];
+    const bool grows = file.is(wire::DiskFile::GROWING);
+    if (grows ? bytes > file.blocks.size() * kPageBytes : bytes != named.bytes()) {
+      return fail("the size of " + named.path() + " has changed");
+    }
+    if (grows && size_of(file.fd.get()).value_or(UINT64_MAX) != bytes &&
+        ::ftruncate(file.fd.get(), static_cast<off_t>(bytes)) != 0) {
+      return fail_with_errno("can't set the size of " + named.path());
+    }
+  }
+  return {};
 }
 
 // Promise 6: the data first, and only then the note. The note is only for the next agent, since a
 // loss of power ends the move, so it is not synced.
 Result<> DiskFiles::sync(const DiskJob& job) const {
+  const bool ends_round = job.at.from() == 0;
+  if (ends_round && files_.front().named) {
+    if (Result<> set = set_sizes(job.file_bytes); !set) return set;
+  }
   for (const File& file : files_) {
+    if (!file.fd) continue;
     if (::fdatasync(file.fd.get()) != 0) return fail_with_errno("can't sync a local disk");
     // A copy must not push the host's other files out of the cache.
     if (job.at.round() == 0) ::posix_fadvise(file.fd.get(), 0, 0, POSIX_FADV_DONTNEED);

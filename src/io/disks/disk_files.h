@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/fd.h"
@@ -22,6 +23,9 @@ class DiskFiles {
 
   static Result<DiskFiles> open(const std::filesystem::path& folder, const wire::LocalDisks& disks,
                                 Use use);
+  // A real VM's, with a descriptor for each. A destination has none for a base that it had already.
+  static DiskFiles of(const std::filesystem::path& folder, const wire::LocalDisks& disks,
+                      std::vector<Fd> fds);
   static std::filesystem::path path_of(const std::filesystem::path& folder, int disk);
 
   const std::filesystem::path& folder() const { return folder_; }
@@ -39,11 +43,18 @@ class DiskFiles {
   struct File {
     Fd fd;
     migration::PageRange blocks;
+    std::optional<wire::DiskFile> named;  // a real VM's, which may end within its blocks
+
+    bool is(wire::DiskFile::Kind kind) const { return named && named->kind() == kind; }
+    // How many of those bytes lie before the end of a file whose size is fixed.
+    size_t within_size(off_t offset, size_t bytes) const;
   };
   // Gets a file, an offset in it, and a number of bytes.
-  using Visit = std::function<Result<>(int fd, off_t offset, size_t bytes)>;
+  using Visit = std::function<Result<>(const File& file, off_t offset, size_t bytes)>;
 
   Result<> for_each_part(const migration::PageRanges& ranges, const Visit& visit) const;
+  static Result<> clear(const File& file, off_t offset, size_t bytes);
+  Result<> set_sizes(const std::vector<uint64_t>& file_bytes) const;
 
   std::filesystem::path folder_;
   std::vector<File> files_;

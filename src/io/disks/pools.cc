@@ -20,7 +20,6 @@ namespace fs = std::filesystem;
 using Mark = wire::DiskMark;
 
 constexpr const char* kOwnerFile = "owner";
-constexpr const char* kMarkFile = "mark";
 // The next mark is written over this file, and the two then change places. So a mark needs no room,
 // and a guest can leave a pool that is full.
 constexpr const char* kSpareFile = "spare";
@@ -31,16 +30,17 @@ std::string name_of(const Mark& mark) {
 }
 
 int64_t bytes_of(const wire::LocalDisks& disks) {
-  return static_cast<int64_t>(wire::blocks_of(disks) * kPageBytes);
+  return static_cast<int64_t>(wire::has_files(disks) ? wire::mib_of(disks) * kMiB
+                                                     : wire::blocks_of(disks) * kPageBytes);
 }
 
 int64_t allocated_bytes(const fs::path& folder, const Mark& mark) {
   int64_t bytes = 0;
   for (int disk = 0; disk < mark.disks().blocks_size(); ++disk) {
     struct stat about{};
-    if (::stat(DiskFiles::path_of(folder, disk).c_str(), &about) == 0) {
-      bytes += about.st_blocks * 512;
-    }
+    if (::stat(DiskFiles::path_of(folder, disk).c_str(), &about) != 0) continue;
+    // To delete a base's second name frees nothing.
+    if (mark.state() != Mark::SET_ASIDE || about.st_nlink == 1) bytes += about.st_blocks * 512;
   }
   return bytes;
 }
@@ -68,7 +68,10 @@ Result<> put_spare_in_place(const fs::path& folder) {
 
 // If it has no mark, and so no disks either.
 void remove_unmarked(const fs::path& folder) {
-  if (::access((folder / kMarkFile).c_str(), F_OK) == 0 || errno != ENOENT) return;
+  if (::faccessat(AT_FDCWD, (folder / kMarkFile).c_str(), F_OK, AT_EACCESS) == 0 ||
+      errno != ENOENT) {
+    return;
+  }
   ::unlink((folder / kSpareFile).c_str());
   ::rmdir(folder.c_str());
 }
@@ -86,8 +89,9 @@ Result<std::vector<fs::path>> list(const fs::path& folder) {
 
 }  // namespace
 
-Pools::Pools(HostId owner, const std::map<std::string, fs::path>& folders)
-    : owner_(std::move(owner)) {
+Pools::Pools(HostId owner, const std::map<std::string, fs::path>& folders,
+             std::vector<std::string> device_folders)
+    : owner_(std::move(owner)), device_folders_(std::move(device_folders)) {
   const MutexLock lock(mutex_);
   for (const auto& [name, folder] : folders) pools_[name].folder = (folder / "").parent_path();
   has_looked_ = folders.empty();
@@ -119,7 +123,9 @@ Result<fs::path> Pools::folder_of(const std::string& pool) const {
 // The pool's folder is never made, since its storage may have yet to be mounted.
 Result<> Pools::check_owner(const std::string& name, const fs::path& pool) const {
   const std::string ours = fmt::format("{} {}\n", owner_.value, name);
-  if (::access(pool.c_str(), F_OK) != 0) return fail_with_errno(pool.string());
+  if (::faccessat(AT_FDCWD, pool.c_str(), F_OK, AT_EACCESS) != 0) {
+    return fail_with_errno(pool.string());
+  }
   const auto owner = read_file_if_present(pool / kOwnerFile);
   if (!owner) return fail(owner.error());
   if (!owner->has_value()) return write_file_durably(pool / kOwnerFile, ours, Readers::kEveryone);
@@ -136,8 +142,9 @@ Result<> Pools::read_marks(const std::string& name, const fs::path& pool) {
   Marks found;
   Result<> sound;
   for (const fs::path& folder : *folders) {
-    if (std::ranges::count(folder.filename().string(), '@') != 2 || known.contains(folder))
+    if (std::ranges::count(folder.filename().string(), '@') != 2 || known.contains(folder)) {
       continue;
+    }
     const auto text = read_file_if_present(folder / kMarkFile);
     if (text && !text->has_value()) continue;
     Mark mark;
@@ -166,8 +173,8 @@ Pools::Marks Pools::marks_in(const fs::path& pool) const {
   return found;
 }
 
-// Gives the bytes that are free without any deletion. Every copy counts at its full size, so no
-// guest finds its pool full.
+// Gives the bytes that are free without any deletion. A model's copy counts at its full size, so no
+// model finds its pool full. A real VM is promised room only while it arrives.
 Result<int64_t> Pools::measure(const std::string& name, const fs::path& pool) {
   struct statvfs about{};
   if (::statvfs(pool.c_str(), &about) != 0) return fail_with_errno(pool.string());
@@ -177,7 +184,7 @@ Result<int64_t> Pools::measure(const std::string& name, const fs::path& pool) {
     const int64_t allocated = allocated_bytes(folder, mark);
     if (mark.state() == Mark::SET_ASIDE) {
       set_aside += allocated;
-    } else {
+    } else if (!wire::has_files(mark.disks()) || mark.state() == Mark::ARRIVING) {
       free -= std::max<int64_t>(bytes_of(mark.disks()) - allocated, 0);
     }
   }
@@ -195,12 +202,13 @@ void Pools::refresh(Duration unix_now) {
     Result<> sound = check_owner(name, pool.folder);
     const Marks marks = sound ? marks_in(pool.folder) : Marks();
     for (const auto& [folder, mark] : marks) {
-      const bool is_removed = ::access(folder.c_str(), F_OK) != 0 && errno == ENOENT;
+      const bool is_removed =
+          ::faccessat(AT_FDCWD, folder.c_str(), F_OK, AT_EACCESS) != 0 && errno == ENOENT;
       const bool is_due = mark.state() == Mark::SET_ASIDE && mark.set_aside_at_s() <= due_at_s;
       if (sound && (is_removed || is_due)) sound = erase(folder);
     }
     if (sound) sound = read_marks(name, pool.folder);
-    if (sound && ::access(pool.folder.c_str(), W_OK) != 0) {
+    if (sound && ::faccessat(AT_FDCWD, pool.folder.c_str(), W_OK, AT_EACCESS) != 0) {
       sound = fail_with_errno(pool.folder.string());
     }
     if (sound) {
@@ -260,6 +268,7 @@ Result<DiskFiles> Pools::create(const Mark& mark) {
   if (!pool) return fail(pool.error());
   const Result<> ours = check_owner(mark.disks().pool(), *pool);
   if (!ours) return fail(ours.error());
+  if (wire::has_files(mark.disks())) return create_named(mark, *pool);
   const fs::path folder = *pool / name_of(mark);
   const Marks marks = marks_in(*pool);
   if (const auto found = marks.find(folder); found != marks.end()) {
@@ -275,11 +284,16 @@ Result<DiskFiles> Pools::create(const Mark& mark) {
   }
 
   Result<> made = make_room(mark.disks(), *pool);
+  if (made) made = make_folder(folder, mark);
   if (!made) return fail(made.error());
+  return DiskFiles::open(folder, mark.disks(), DiskFiles::Use::kCreate);
+}
+
+Result<> Pools::make_folder(const fs::path& folder, const Mark& mark) {
   remove_unmarked(folder);  // if an agent died before it could mark it
   if (::mkdir(folder.c_str(), 0700) != 0) return fail_with_errno("can't make " + folder.string());
   // Before the mark is known, since from then on the other thread may change it.
-  made = write_spare(folder, mark);
+  Result<> made = write_spare(folder, mark);
   if (made) made = put_spare_in_place(folder);
   if (made) made = write_spare(folder, mark);
   if (made) {
@@ -288,10 +302,58 @@ Result<DiskFiles> Pools::create(const Mark& mark) {
   } else {
     remove_unmarked(folder);
   }
-  if (made) made = sync_to_disk({*pool});
+  if (made) made = sync_to_disk({folder.parent_path()});
+  // If this fails, the next refresh tells of the trouble.
+  if (made) std::ignore = measure(mark.disks().pool(), folder.parent_path());
+  return made;
+}
+
+Result<NamedCopy> Pools::named_copy(const Mark& mark) const {
+  const Result<fs::path> pool = folder_of(mark.disks().pool());
+  if (!pool) return fail(pool.error());
+  return NamedCopy({*pool, *pool / name_of(mark), device_folders_}, mark);
+}
+
+Result<DiskFiles> Pools::create_named(const Mark& mark, const fs::path& pool) {
+  const fs::path folder = pool / name_of(mark);
+  const NamedCopy copy({pool, folder, device_folders_}, mark);
+  const Marks marks = marks_in(pool);
+  const auto found = marks.find(folder);
+  if (found != marks.end() &&
+      (found->second.state() == Mark::SET_ASIDE || found->second.state() == Mark::KEPT ||
+       found->second.is_withdrawn())) {
+    return fail("an earlier copy of its disks is still in " + folder.string());
+  }
+  Result<> made;
+  if (found == marks.end() && !mark.is_sources()) {
+    // A VM may come straight back, or be sent again at once.
+    std::vector<fs::path> earlier;
+    for (const auto& [other, its] : marks) {
+      if (its.vm() != mark.vm()) continue;
+      for (int disk = 0; disk < its.disks().files_size(); ++disk) {
+        earlier.push_back(DiskFiles::path_of(other, disk));
+      }
+    }
+    made = copy.check_paths_free(earlier);
+    if (made) made = make_room(mark.disks(), pool);
+  }
+  if (made && found == marks.end()) made = make_folder(folder, mark);
   if (!made) return fail(made.error());
-  std::ignore = measure(mark.disks().pool(), *pool);  // or the next refresh tells of the trouble
-  return DiskFiles::open(folder, mark.disks(), DiskFiles::Use::kCreate);
+  if (mark.is_sources()) return copy.open_to_read();
+  const Result<wire::DiskPosition> position = DiskFiles::position_in(folder);
+  if (!position) return fail(position.error());
+  return copy.open_to_write(/*has_begun=*/position->round() > 0 || position->from() > 0);
+}
+
+Result<> Pools::publish(const Mark& mark) {
+  const Result<fs::path> pool = folder_of(mark.disks().pool());
+  if (!pool) return fail(pool.error());
+  const Marks marks = marks_in(*pool);
+  const auto found = marks.find(*pool / name_of(mark));
+  if (found == marks.end() || found->second.state() != Mark::ARRIVING) {
+    return fail("its copy of the disks is gone");
+  }
+  return NamedCopy({*pool, found->first, device_folders_}, mark).publish();
 }
 
 std::optional<Pools::Marks::value_type> Pools::find_true_copy(const std::string& vm,
@@ -335,7 +397,30 @@ Result<> Pools::save(const fs::path& folder, const Mark& mark) {
   return saved;
 }
 
+// The VM runs here, so the marks of its earlier moves say only that its files are true. From now on
+// they may not be.
+Result<> Pools::set_leaving(const Mark& next) {
+  const Result<fs::path> pool = folder_of(next.disks().pool());
+  if (!pool) return fail(pool.error());
+  const fs::path folder = *pool / name_of(next);
+  const Marks marks = marks_in(*pool);
+  const auto found = marks.find(folder);
+  if (found == marks.end() || !wire::may_be_true(found->second) || found->second.is_withdrawn()) {
+    return fail("its copy of the disks is gone");
+  }
+  for (const auto& [other, its] : marks) {
+    if (other == folder || its.vm() != next.vm() || its.generation() != next.generation() ||
+        !wire::may_be_true(its) || its.is_withdrawn()) {
+      continue;
+    }
+    if (Result<> erased = erase(other); !erased) return erased;
+  }
+  const Result<> synced = sync_to_disk({*pool});
+  return synced ? save(folder, next) : synced;
+}
+
 Result<> Pools::set_mark(const Mark& next) {
+  if (next.state() == Mark::LEAVING && wire::has_files(next.disks())) return set_leaving(next);
   if (next.state() == Mark::LEAVING) {
     const auto copy = find_true_copy(next.vm(), next.generation());
     if (!copy) return fail("its disks are in no pool of this host");
@@ -353,6 +438,15 @@ Result<> Pools::set_mark(const Mark& next) {
   return fail("its copy of the disks is gone");
 }
 
+// Promise 6: the paths change before the mark does, so a crash has that done again. An agent may
+// have died after it had withdrawn the files, and before it could note that.
+Result<> Pools::move_files(const Mark& old, Mark::State state) const {
+  const Result<NamedCopy> copy = named_copy(old);
+  if (!copy) return fail(copy.error());
+  if (state == Mark::UNMARKED) return old.is_withdrawn() ? copy->publish() : Result<>();
+  return state == Mark::CURRENT ? copy->publish() : copy->withdraw();
+}
+
 Result<> Pools::replace_mark(const Mark& old, Mark::State state, Duration unix_now) {
   MutexLock lock(mutex_);
   const auto found = std::ranges::find_if(marks_, [&](const auto& entry) {
@@ -363,6 +457,16 @@ Result<> Pools::replace_mark(const Mark& old, Mark::State state, Duration unix_n
   lock.unlock();
   Mark next = old;
   next.set_state(state);
+  if (wire::has_files(old.disks())) {
+    if (Result<> moved = move_files(old, state); !moved) return moved;
+    if (state == Mark::UNMARKED) {
+      // A mark that came back after a loss of power would put true files in doubt.
+      const Result<> erased = erase(folder);
+      return erased ? sync_to_disk({folder.parent_path()}) : erased;
+    }
+    next.set_is_withdrawn(state != Mark::CURRENT);
+    if (state == Mark::LEAVING || state == Mark::KEPT) return save(folder, next);
+  }
   next.clear_leaving_by();
   next.clear_destination();
   next.clear_lock();

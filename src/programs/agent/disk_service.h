@@ -20,6 +20,8 @@ class DiskService {
   DiskService(const Options& options, const HostId& name, net::Reactor& spare);
 
   disks::Pools& pools() { return pools_; }
+  // Only on the thread for a kDigest.
+  disks::BaseDigests& digests() { return digests_; }
   std::future<Result<disks::DiskFiles>> create(const wire::DiskMark& mark);
   // Does nothing while many are waiting, since the Host asks again at each tick.
   void replace_mark(const wire::DiskMark& old, wire::DiskMark::State state);
@@ -30,6 +32,8 @@ class DiskService {
   void refresh();
 
   disks::Pools pools_;
+  disks::BaseDigests digests_;
+  std::string last_error_;  // of a mark, on their thread
   net::Reactor& spare_;
   std::deque<net::Reactor> threads_;
   std::atomic<size_t> turn_ = 0;

@@ -19,6 +19,7 @@ class Inbound final : public Migration, private migration::StateStore {
   void refuse(const wire::Reason& reason) override;
   void set_bandwidth(uint32_t mbit) override;
   void on_route(const wire::Orders::Route& route) override;
+  void on_guest_awaited() override;
   // Called once the guest's process has answered Attach. It is sent no command before that.
   // There may be no `faults` for an adopted guest that has hung or died, unless it has started.
   // serve() then gets them if it answers.

@@ -1,5 +1,9 @@
 #include "programs/agent/move_disks.h"
 
+#include <fcntl.h>
+
+#include <algorithm>
+
 #include "wire/guest.pb.h"
 #include "wire/packet.h"
 
@@ -10,9 +14,11 @@ using migration::DiskJob;
 using Kind = DiskJob::Kind;
 
 constexpr Duration kTimeToList = 5s;  // as for the guest's other answers
+// A copy may have taken hours, so it outlasts a restart of libvirtd, or a brief backup.
+constexpr Duration kPatienceForQemu = 2min;
+constexpr Duration kBetweenQuestions = 50ms;
 
 Result<> take_list(const wire::GuestStatus& status, uint64_t blocks, DiskJob& job) {
-  if (!status.refusal().empty()) return fail(status.refusal());
   if (!status.has_disk_list()) return fail("it does not list the writes to its disks");
   Result<migration::PageRanges> written =
       migration::decode_ranges(status.disk_list().written(), blocks);
@@ -20,26 +26,34 @@ Result<> take_list(const wire::GuestStatus& status, uint64_t blocks, DiskJob& jo
   job.data = std::move(*written);
   job.to = status.disk_list().to();
   job.is_last = status.disk_list().is_last();
+  const auto& sizes = status.disk_list().file_bytes();
+  if (sizes.size() > wire::kMostDisks) return fail("it lists more files than it can have");
+  job.file_bytes.assign(sizes.begin(), sizes.end());
   return {};
 }
 
 }  // namespace
 
 MoveDisks::MoveDisks(Runtime& runtime, wire::MigrationSpec spec, wire::Role role,
-                     std::filesystem::path guests_socket)
+                     std::filesystem::path guests_folder)
     : runtime_(runtime),
       spec_(std::move(spec)),
       role_(role),
-      guests_socket_(std::move(guests_socket)) {}
+      guests_folder_(std::move(guests_folder)) {}
 
 void MoveDisks::start(DiskJob job, Done done, const std::string& lock) {
-  if (job.kind != Kind::kList) return post(std::move(job), std::move(done), lock);
-  const auto question = std::make_shared<Question>(Question{Fd(), std::move(job), std::move(done)});
+  if (job.kind == Kind::kPublish) return publish_bases(std::move(job), std::move(done));
+  if (job.kind != Kind::kList && job.kind != Kind::kLimit) {
+    net::Reactor& thread = runtime_.disks.thread_for(job.kind);
+    return post(thread, std::move(job), std::move(done), lock);
+  }
+  const bool is_patient = job.kind == Kind::kList && spec_.vm().has_machine();
+  const auto question = std::make_shared<Question>(Question{
+      Fd(), std::move(job), std::move(done), net::now() + (is_patient ? kPatienceForQemu : 0s)});
   runtime_.urgent.post([self = shared_from_this(), question] { self->ask_guest(question); });
 }
 
-void MoveDisks::post(DiskJob job, Done done, const std::string& lock) {
-  net::Reactor& thread = runtime_.disks.thread_for(job.kind);
+void MoveDisks::post(net::Reactor& thread, DiskJob job, Done done, const std::string& lock) {
   thread.post(
       [self = shared_from_this(), job = std::move(job), done = std::move(done), lock]() mutable {
         const Result<> result = self->carry_out(job, lock);
@@ -60,6 +74,12 @@ Result<> MoveDisks::carry_out(DiskJob& job, const std::string& lock) {
       return files_.value().write(job);
     case Kind::kSync:
       return files_.value().sync(job);
+    case Kind::kDigest:
+      return digest(job);
+    case Kind::kPublish:
+      return publish();
+    case Kind::kLimit:
+      return fail("only the guest can limit its writes");
     case Kind::kMark:
       break;
   }
@@ -68,26 +88,72 @@ Result<> MoveDisks::carry_out(DiskJob& job, const std::string& lock) {
 
 Result<> MoveDisks::open(DiskJob& job) {
   disks::Pools& pools = runtime_.disks.pools();
-  Result<disks::DiskFiles> files = role_ == wire::SOURCE
-                                       ? pools.read(spec_.vm().vm(), spec_.generation())
-                                       : pools.create(mark_for(wire::DiskMark::ARRIVING, ""));
+  const bool is_source = role_ == wire::SOURCE;
+  Result<disks::DiskFiles> files =
+      is_source && !spec_.has_disks()
+          ? pools.read(spec_.vm().vm(), spec_.generation())
+          : pools.create(mark_for(is_source ? wire::DiskMark::CURRENT : wire::DiskMark::ARRIVING));
   if (!files) return fail(files.error());
   const std::filesystem::path& folder = files_.emplace(std::move(*files)).folder();
-  if (role_ == wire::SOURCE) return {};
+  if (is_source) return {};
   const Result<wire::DiskPosition> position = disks::DiskFiles::position_in(folder);
   if (!position) return fail(position.error());
-  if (position->from() >= wire::blocks_of(spec_.vm().disks())) {
+  if (position->from() >= wire::blocks_of(wire::disks_of(spec_))) {
     return fail("the position in " + folder.string() + " is beyond its disks");
   }
   job.at = *position;
   return {};
 }
 
-wire::DiskMark MoveDisks::mark_for(wire::DiskMark::State state, const std::string& lock) const {
-  if (role_ == wire::DESTINATION) {
-    return make_mark(state, spec_.vm(), spec_.generation() + 1, spec_.id());
+Result<> MoveDisks::digest(DiskJob& job) {
+  const Result<disks::NamedCopy> copy =
+      runtime_.disks.pools().named_copy(mark_for(wire::DiskMark::ARRIVING));
+  if (!copy) return fail(copy.error());
+  disks::BaseDigests& digests = runtime_.disks.digests();
+  if (role_ == wire::SOURCE) return copy->compare_bases(files_.value(), job.at, digests);
+  const Result<wire::DiskPosition> ours = copy->digest_bases(digests);
+  if (!ours) return fail(ours.error());
+  job.at = *ours;
+  return {};
+}
+
+// The bases may have to be read. The other files follow on the marks' thread, so that they can't
+// come to their paths after their copy has been set aside.
+void MoveDisks::publish_bases(DiskJob job, Done done) {
+  net::Reactor& marks = runtime_.disks.thread_for(Kind::kMark);
+  if (!wire::has_a_base(spec_.disks())) return post(marks, std::move(job), std::move(done));
+  runtime_.disks.thread_for(Kind::kPublish)
+      .post([this, self = shared_from_this(), &marks, job = std::move(job),
+             done = std::move(done)]() mutable {
+        const Result<disks::NamedCopy> copy =
+            runtime_.disks.pools().named_copy(mark_for(wire::DiskMark::ARRIVING));
+        const Result<> result =
+            copy ? copy->publish_bases(runtime_.disks.digests()) : fail(copy.error());
+        if (runtime_.check_write(result)) return post(marks, std::move(job), std::move(done));
+        job.failure = result.error();
+        done(std::move(job));
+      });
+}
+
+Result<> MoveDisks::publish() {
+  if (Result<> done = runtime_.disks.pools().publish(mark_for(wire::DiskMark::ARRIVING)); !done) {
+    return done;
   }
-  wire::DiskMark mark = make_mark(state, spec_.vm(), spec_.generation(), "");
+  // Unlike write_file(), this makes no folder for a guest that is gone.
+  const std::filesystem::path sign = guests_folder_ / wire::kDisksArrivedFile;
+  const Fd made(::open(sign.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  return made ? Result<>() : fail_with_errno("can't write the guest's folder");
+}
+
+wire::DiskMark MoveDisks::mark_for(wire::DiskMark::State state, const std::string& lock) const {
+  const bool is_source = role_ == wire::SOURCE;
+  // A model's copy lasts, and has the name of the move that brought it. A real VM's is made anew.
+  const bool is_for_this_move = !is_source || spec_.has_disks();
+  wire::DiskMark mark = make_mark(state, spec_.vm(), spec_.generation() + (is_source ? 0 : 1),
+                                  is_for_this_move ? spec_.id() : "");
+  *mark.mutable_disks() = wire::disks_of(spec_);
+  mark.set_is_sources(is_source && is_for_this_move);
+  if (state != wire::DiskMark::LEAVING) return mark;
   mark.set_leaving_by(spec_.id());
   mark.set_destination(spec_.destination());
   mark.set_lock(lock);
@@ -96,11 +162,17 @@ wire::DiskMark MoveDisks::mark_for(wire::DiskMark::State state, const std::strin
 
 // On the urgent thread, since a stopped guest waits for the last list. Nothing here blocks.
 void MoveDisks::ask_guest(const std::shared_ptr<Question>& question) {
+  const DiskJob& job = question->job;
   wire::GuestCommand command;
-  command.mutable_list_disks()->set_migration(spec_.id());
-  command.mutable_list_disks()->set_round(question->job.at.round());
-  command.mutable_list_disks()->set_from(question->job.at.from());
-  Result<Fd> socket = wire::connect_to_path(guests_socket_, SOCK_SEQPACKET | SOCK_NONBLOCK);
+  if (job.kind == Kind::kLimit) {
+    command.mutable_limit_writes()->set_bytes_per_s(job.bytes_per_s);
+  } else {
+    command.mutable_list_disks()->set_migration(spec_.id());
+    command.mutable_list_disks()->set_round(job.at.round());
+    command.mutable_list_disks()->set_from(job.at.from());
+  }
+  Result<Fd> socket =
+      wire::connect_to_path(guests_folder_ / "socket", SOCK_SEQPACKET | SOCK_NONBLOCK);
   if (!socket || wire::send_packet(socket->get(), command) != wire::Transfer::kDone) {
     question->job.failure = socket ? "the guest's socket closed" : socket.error();
     return question->done(std::move(question->job));
@@ -109,12 +181,13 @@ void MoveDisks::ask_guest(const std::shared_ptr<Question>& question) {
   const auto self = shared_from_this();
   runtime_.urgent.watch(question->socket.get(), EPOLLIN,
                         [self, question] { self->hear_guest(*question, false); });
-  runtime_.urgent.after(kTimeToList,
+  runtime_.urgent.after(std::max<Duration>(kTimeToList, question->give_up_at - net::now()),
                         [weak_self = weak_from_this(), weak = std::weak_ptr(question)] {
                           const std::shared_ptr<Question> unanswered = weak.lock();
                           const std::shared_ptr<MoveDisks> disks = weak_self.lock();
-                          if (unanswered && disks && unanswered->socket)
+                          if (unanswered && disks && unanswered->socket) {
                             disks->hear_guest(*unanswered, true);
+                          }
                         });
 }
 
@@ -124,15 +197,36 @@ void MoveDisks::hear_guest(Question& question, bool is_overdue) {
   if (received == wire::Transfer::kWouldBlock && !is_overdue) return;
   runtime_.urgent.forget(question.socket.get());
   question.socket = Fd();
+  if (const std::string& delay = status.disk_list().delay(); !delay.empty()) {
+    return ask_again(question, delay);
+  }
   DiskJob job = std::move(question.job);
   Result<> taken = fail("it does not answer about its disks");
-  if (received == wire::Transfer::kDone) {
-    taken = take_list(status, wire::blocks_of(spec_.vm().disks()), job);
+  if (received == wire::Transfer::kDone && !status.refusal().empty()) {
+    taken = fail(status.refusal());
+  } else if (received == wire::Transfer::kDone) {
+    taken = job.kind == Kind::kLimit
+                ? Result<>()
+                : take_list(status, wire::blocks_of(wire::disks_of(spec_)), job);
   }
   // Promise 6: the guest notes its writes by now, so the data may be looked for.
-  if (taken && job.at.round() == 0) return post(std::move(job), std::move(question.done));
+  if (taken && job.kind == Kind::kList && job.at.round() == 0) {
+    return post(runtime_.disks.thread_for(Kind::kList), std::move(job), std::move(question.done));
+  }
   if (!taken) job.failure = taken.error();
   question.done(std::move(job));
+}
+
+// Only the migration keeps this object meanwhile, so the questions end with it.
+void MoveDisks::ask_again(Question& question, const std::string& why) {
+  if (net::now() >= question.give_up_at) {
+    question.job.failure = why;
+    return question.done(std::move(question.job));
+  }
+  const auto next = std::make_shared<Question>(std::move(question));
+  runtime_.urgent.after(kBetweenQuestions, [weak = weak_from_this(), next] {
+    if (const auto self = weak.lock()) self->ask_guest(next);
+  });
 }
 
 }  // namespace ferry::agent

@@ -16,9 +16,8 @@ class MoveDisks : public std::enable_shared_from_this<MoveDisks> {
   // Called once for each job, on any thread.
   using Done = std::function<void(migration::DiskJob)>;
 
-  // Only a source needs its guest's socket.
   MoveDisks(Runtime& runtime, wire::MigrationSpec spec, wire::Role role,
-            std::filesystem::path guests_socket = {});
+            std::filesystem::path guests_folder);
 
   // A source's kMark needs the `lock` from its record.
   void start(migration::DiskJob job, Done done, const std::string& lock = "");
@@ -28,19 +27,24 @@ class MoveDisks : public std::enable_shared_from_this<MoveDisks> {
     Fd socket;
     migration::DiskJob job;
     Done done;
+    Time give_up_at;  // until then it is asked again, if the guest can't answer
   };
 
-  void post(migration::DiskJob job, Done done, const std::string& lock = "");
+  void post(net::Reactor& thread, migration::DiskJob job, Done done, const std::string& lock = "");
   Result<> carry_out(migration::DiskJob& job, const std::string& lock);
   Result<> open(migration::DiskJob& job);
-  wire::DiskMark mark_for(wire::DiskMark::State state, const std::string& lock) const;
+  Result<> digest(migration::DiskJob& job);
+  void publish_bases(migration::DiskJob job, Done done);
+  Result<> publish();
+  wire::DiskMark mark_for(wire::DiskMark::State state, const std::string& lock = "") const;
   void ask_guest(const std::shared_ptr<Question>& question);
   void hear_guest(Question& question, bool is_overdue);
+  void ask_again(Question& question, const std::string& why);
 
   Runtime& runtime_;
   const wire::MigrationSpec spec_;
   const wire::Role role_;
-  const std::filesystem::path guests_socket_;
+  const std::filesystem::path guests_folder_;
   std::optional<disks::DiskFiles> files_;
 };
 

@@ -117,6 +117,7 @@ Result<> Server::obey(const Command& command, Connection& connection) {
     case Command::kSample:  // the model keeps its accessed bits all the time
     case Command::kDescribe:
     case Command::kRelease:
+    case Command::kLimitWrites:
     case Command::COMMAND_NOT_SET:
       break;
   }

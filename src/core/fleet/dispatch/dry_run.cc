@@ -14,6 +14,7 @@
 #include "core/fleet/planner/pace.h"
 #include "core/fleet/planner/rehearsal.h"
 #include "core/fleet/status/job_views.h"
+#include "core/fleet/status/views.h"
 #include "wire/disks.h"
 
 namespace ferry::fleet {
@@ -87,9 +88,11 @@ api::Plan dry_run(const Model& model, const Job& job) {
     move.set_mbit(
         slower(slower(hosts[planned.source].link_mbit, hosts[planned.destination].link_mbit),
                slower<uint32_t>(job.request().bandwidth_mbit(), std::ceil(measured))));
-    if (spec.has_disks()) move.set_disk_mib(static_cast<uint32_t>(wire::mib_of(spec.disks())));
-    plan.set_bytes_total(plan.bytes_total() +
-                         to_bytes(spec.pages() + wire::blocks_of(spec.disks())));
+    const Vm& vm = *survey.guests[planned.guest];
+    if (const wire::LocalDisks& disks = local_disks_of(vm); !disks.blocks().empty()) {
+      move.set_disk_mib(static_cast<uint32_t>(wire::mib_of(disks)));
+    }
+    plan.set_bytes_total(plan.bytes_total() + to_bytes(pages_to_send(vm)));
   }
   std::vector<std::pair<const Vm*, Wait>> left;
   left.reserve(rehearsal.unplaced.size());

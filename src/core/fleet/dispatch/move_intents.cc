@@ -14,6 +14,7 @@
 #include "core/fleet/status/reconciler.h"
 #include "core/fleet/status/routes.h"
 #include "core/fleet/status/views.h"
+#include "wire/disks.h"
 
 namespace ferry::fleet {
 namespace {
@@ -115,6 +116,10 @@ void start_move(Model& model, const Job& job, const Vm& vm, const Host& source,
   spec.set_never_split(vm.treatment->policy.never_split());
   spec.set_max_lost_ms(vm.treatment->policy.max_lost_ms());
   spec.set_allows_smaller_pages(vm.treatment->policy.allow_smaller_pages());
+  if (const wire::LocalDisks& disks = local_disks_of(vm); wire::has_files(disks)) {
+    *spec.mutable_disks() = disks;
+    spec.set_may_slow_writes(vm.treatment->policy.slow_disk_writes());
+  }
   spec.set_job(std::string(job.id));
   forwarders.name_in(spec);
   if (is_suspect(model, destination)) {

@@ -11,6 +11,7 @@
 #include "core/fleet/model/unknown_domains.h"
 #include "core/fleet/status/views.h"
 #include "wire/dirty_log.h"
+#include "wire/disks.h"
 
 namespace ferry::fleet {
 namespace {
@@ -36,7 +37,7 @@ const char* advice_for(Finding::Reason reason) {
     case Finding::forbidden:
       return "Change the rules, or give its policy an if_unmovable.";
     case Finding::storage_not_shared:
-      return "Put its disks on shared storage, or give it a policy with if_unmovable.";
+      return "Make that folder one of the agents' pools, or give it a policy with if_unmovable.";
     case Finding::no_host_can_run:
       return "Give another host of its cell what it needs, or give it a policy with if_unmovable.";
     case Finding::would_be_split:
@@ -53,6 +54,9 @@ class Assessor {
       if (host.report->host().empty() || host.status->dead()) continue;
       Kind& kind = kinds_[*host.hypervisor_digest];
       if (kind.size() < 2) kind.push_back(&host);
+      for (const wire::DiskPool& pool : host.report->pools()) {
+        if (pool.trouble().empty()) rooms_[pool.name()].emplace(pool.free_mib(), &host);
+      }
       if (!host.status->reachable) continue;
       for (const UnknownDomain& domain : host.report->census().domains()) {
         first_with_domain_.try_emplace(domain.name(), &host);
@@ -138,6 +142,7 @@ class Assessor {
   void check_move(const Host& host, const UnknownDomain& domain) {
     const wire::VmSpec spec = running_spec_of(model_, host, domain);
     note(Finding::unmovable, domain.name(), domain.inspection().unmovable());
+    check_pool(host, domain.name(), domain.inspection().pool(), domain.inspection().disk_mib());
     const auto& offers = host.report->hypervisor().offers();
     const bool has_log = std::ranges::count(offers, wire::kDirtyLog) > 0;
     check_destinations(host, domain.name(), spec, treatment_of(model_.rules(), spec),
@@ -153,6 +158,7 @@ class Assessor {
     }
     note(Finding::unmovable, vm.name(), obstacle);
     note(Finding::hosts_refuse, vm.name(), describe_rejections(model_, vm));
+    check_pool(host, vm.name(), local_disks_of(vm).pool(), wire::mib_of(local_disks_of(vm)));
     check_destinations(host, vm.name(), rewired_spec_of(vm), treatment,
                        obstacle.empty() ? why_not_hybrid(*host.report, *vm.spec) : "");
   }
@@ -172,6 +178,19 @@ class Assessor {
     note(Finding::would_be_split, name, is_hybrid ? no_hybrid : "its mode is post-copy");
   }
 
+  // Only a dry run can tell whether all guests fit together.
+  void check_pool(const Host& source, const std::string& name, const std::string& pool,
+                  uint64_t mib) {
+    if (pool.empty()) return;
+    if (const auto rooms = rooms_.find(pool); rooms != rooms_.end()) {
+      for (auto room = rooms->second.lower_bound(mib); room != rooms->second.end(); ++room) {
+        if (room->second != &source) return;
+      }
+    }
+    note(Finding::no_host_can_run, name,
+         fmt::format("no other host of its cell has {} MiB free in a pool called {}", mib, pool));
+  }
+
   std::string why_no_host_can_run(const Host& source, const wire::VmSpec& spec) const {
     std::string why;
     for (const auto& [digest, kind] : kinds_) {
@@ -186,8 +205,9 @@ class Assessor {
 
   const Model& model_;
   const SharedStorage storage_;
-  std::map<uint64_t, Kind> kinds_;                             // by digest
-  std::map<std::string_view, const Host*> first_with_domain_;  // by its name
+  std::map<uint64_t, Kind> kinds_;                                          // by digest
+  std::map<std::string_view, const Host*> first_with_domain_;               // by its name
+  std::map<std::string_view, std::multimap<uint64_t, const Host*>> rooms_;  // by pool, and MiB
   api::Readiness found_;
 };
 

@@ -122,7 +122,7 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
   } else {
     guest.unfit_kinds = kinds_.unfit_for(spec, vm.plan.objections);
   }
-  guest.seats = with_disks(std::move(guest.seats), spec);
+  guest.seats = with_disks(std::move(guest.seats), local_disks_of(vm));
   guest.vcpus = spec.vcpus();
   if (limits_vcpus_) guest.seats = with_vcpus(std::move(guest.seats), spec);
   const api::JobRequest& request = jobs[job]->request();

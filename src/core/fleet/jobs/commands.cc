@@ -267,7 +267,9 @@ Reply create(Model& model, const api::VmRequest& request) {
   if (request.has_machine()) *spec.mutable_machine() = request.machine();
   *spec.mutable_regions() = request.regions();
   if (request.disk_mib() > 0 || !request.pool().empty()) {
-    if (request.has_machine()) return refuse(Error::invalid, "only a model can have a local disk");
+    if (request.has_machine()) {
+      return refuse(Error::invalid, "only a model can have a local disk that is not in its XML");
+    }
     spec.mutable_disks()->set_pool(request.pool().empty() ? "local" : request.pool());
     spec.mutable_disks()->add_blocks(request.disk_mib() * kMiB / kPageBytes);
     if (const Result<> sound = wire::check_disks(spec.disks()); !sound) {

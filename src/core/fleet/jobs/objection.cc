@@ -27,7 +27,7 @@ std::string objection(const Model& model, const Host& host, const wire::VmSpec& 
   }
   wire::Seats seats = seats_of(spec, *host.report);
   if (has_a_pool(*host.report)) seats = with_unbound_memory(std::move(seats), spec);
-  seats = with_disks(std::move(seats), spec);
+  seats = with_disks(std::move(seats), spec.disks());
   if (host.report->max_vcpus() > 0) seats = with_vcpus(std::move(seats), spec);
   if (its_own == 0 && !node_room_of(host).fits(seats)) {
     return "has no room for " + wire::describe(seats);

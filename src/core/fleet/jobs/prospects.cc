@@ -10,6 +10,7 @@
 #include "core/fleet/status/job_views.h"
 #include "core/fleet/status/learner.h"
 #include "core/fleet/status/routes.h"
+#include "wire/disks.h"
 
 namespace ferry::fleet {
 namespace {
@@ -124,7 +125,7 @@ wire::Reason why_stuck(const Model& model, const Migration& migration) {
   if (is_precopying) {
     // Local disks may have taken hours, and are worth as long a wait.
     const double began_at = progress.figures.copy_began_at();
-    const bool is_worth_more = migration.spec.vm().has_disks() && began_at > 0 &&
+    const bool is_worth_more = wire::moves_disks(migration.spec) && began_at > 0 &&
                                2 * to_seconds(stuck) < model.unix_time() - began_at;
     if (stuck < model.settings.stuck_precopy || is_worth_more) return {};
     return because(wire::PATH_FAILED, "its pre-copy phase was cut for too long");
@@ -252,8 +253,8 @@ void add_experience(const Model& model, const Migration& migration, Layout::Flow
   flow.used_share = used_share(migration);
   const Job* job = model.job_of(migration);
   // Local disks come first, and may take hours. Their copy heeds no turns, and nobody waits for it.
-  const bool copies_memory =
-      migration.spec.vm().has_disks() ? progress.pages_sent > 0 : progress.figures.bytes_done() > 0;
+  const bool copies_memory = wire::moves_disks(migration.spec) ? progress.pages_sent > 0
+                                                               : progress.figures.bytes_done() > 0;
   flow.takes_turns = copies_memory && !is_handover_held(model, migration) &&
                      model.now() - progress.progressed_at() < kLongestStand &&
                      (!job || window_left_s(model, *job) > kLastSecondsOfWindow);

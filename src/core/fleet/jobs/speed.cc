@@ -7,6 +7,7 @@
 #include "core/fleet/jobs/jobs.h"
 #include "core/fleet/jobs/symptoms.h"
 #include "core/fleet/planner/pace.h"
+#include "wire/disks.h"
 
 namespace ferry::fleet {
 namespace {
@@ -295,7 +296,7 @@ bool is_advancing(const Model& model, const Migration& move) {
 bool is_held_back(const Model& model, const Migration& move) {
   const Job* owner = model.job_of(move);
   const double cap = from_mbit(move.progress->destination->bandwidth_mbit());
-  return (owner && owner->request().fill()) || move.yields() || move.spec.vm().has_disks() ||
+  return (owner && owner->request().fill()) || move.yields() || wire::moves_disks(move.spec) ||
          (cap > 0 && move.progress->bytes_per_s > cap / 2);
 }
 

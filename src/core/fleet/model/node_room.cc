@@ -37,7 +37,7 @@ void add_pools(const Host& host, wire::NodeRoom& room) {
   }
   for (const Migration* move : *host.migrations) {
     if (move->destination == &host && move->status->needs_room) {
-      room.take(with_disks({}, move->spec.vm()));
+      room.take(with_disks({}, wire::disks_of(move->spec)));
     }
   }
 }
@@ -70,10 +70,10 @@ wire::Seats with_unbound_memory(wire::Seats seats, const wire::VmSpec& guest) {
   return seats;
 }
 
-wire::Seats with_disks(wire::Seats seats, const wire::VmSpec& guest) {
-  if (!guest.has_disks()) return seats;
-  const uint64_t mib = std::clamp<uint64_t>(wire::mib_of(guest.disks()), 1, kMostPoolMib);
-  seats.push_back({.pool = label_of(guest.disks().pool()), .disk_mib = static_cast<int64_t>(mib)});
+wire::Seats with_disks(wire::Seats seats, const wire::LocalDisks& disks) {
+  if (disks.blocks().empty()) return seats;
+  const uint64_t mib = std::clamp<uint64_t>(wire::mib_of(disks), 1, kMostPoolMib);
+  seats.push_back({.pool = label_of(disks.pool()), .disk_mib = static_cast<int64_t>(mib)});
   return seats;
 }
 

@@ -17,7 +17,7 @@ wire::Seats with_unbound_memory(wire::Seats seats, const wire::VmSpec& guest);
 wire::Seats with_vcpus(wire::Seats seats, const wire::VmSpec& guest);
 
 // Adds the seat of the guest's local disks, if it has any. It comes after that too.
-wire::Seats with_disks(wire::Seats seats, const wire::VmSpec& guest);
+wire::Seats with_disks(wire::Seats seats, const wire::LocalDisks& disks);
 
 // Less what is on its way there.
 wire::NodeRoom node_room_of(const Host& host);

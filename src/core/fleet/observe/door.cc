@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "wire/census.h"
+#include "wire/disks.h"
 #include "wire/labels.h"
 #include "wire/machine.h"
 #include "wire/packet.h"
@@ -95,6 +96,12 @@ void admit_disks(wire::Report& report) {
       !std::ranges::all_of(report.pools(), is_sound_pool)) {
     report.clear_pools();
     report.clear_disks_in_doubt();
+  }
+  for (wire::GuestReport& image : *report.mutable_guests()) {
+    const wire::LocalDisks& disks = image.condition().disks();
+    if (image.condition().has_disks() && !(wire::has_files(disks) && wire::check_disks(disks))) {
+      image.mutable_condition()->clear_disks();
+    }
   }
 }
 

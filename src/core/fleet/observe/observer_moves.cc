@@ -1,5 +1,6 @@
 // What a host's report says of migrations.
 #include "core/fleet/observe/observer.h"
+#include "wire/disks.h"
 
 namespace ferry::fleet {
 namespace {
@@ -52,6 +53,10 @@ void note_sources_counts(Progress& progress, const wire::MigrationReport& report
       std::max(figures.copying_s(), plausible(earlier.copying_s + counted.copying_s)));
   const double passes = (report.passes() > 0 ? 1 : 0) + earlier.later_passes + counted.later_passes;
   figures.set_passes(std::max(figures.passes(), saturated<uint32_t>(passes)));
+  if (report.writes_slowed_ms() > 0) {
+    const double slowed_s = plausible(static_cast<double>(report.writes_slowed_ms()) / 1e3);
+    figures.set_writes_slowed_s(std::max(figures.writes_slowed_s(), slowed_s));
+  }
   if (report.has_written_pages_per_s()) {
     figures.set_written_bytes_per_s(plausible(to_bytes(report.written_pages_per_s())));
   }
@@ -72,7 +77,7 @@ void note_writes(Progress& progress, const wire::MigrationReport& report) {
   constexpr double kShareToTell = 0.25;  // of the first pass
   const api::Migration& figures = progress.figures;
   const bool is_early =
-      report.spec().vm().has_disks()  // which the figures count too
+      wire::moves_disks(report.spec())  // which the figures count too
           ? to_bytes(report.pages_sent()) <= kShareToTell * to_bytes(report.data_pages())
           : figures.bytes_done() <= kShareToTell * figures.bytes_total();
   if (!report.has_written_pages_per_s() || is_early) return;
@@ -372,7 +377,7 @@ void Observer::note_figures(const Migration& migration, const wire::MigrationRep
   }
   // Only a destination knows of the disks. All their rounds count, so that their work shows.
   const double disk_bytes = to_bytes(report.disks().data_blocks());
-  if (!migration.spec.vm().has_disks()) {
+  if (!wire::moves_disks(migration.spec)) {
     if (report.data_pages() > 0) figures.set_bytes_total(to_bytes(report.data_pages()));
   } else if (from_destination) {
     const uint64_t pages =

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/fleet/testing/rig.h"
+#include "wire/disks.h"
 
 namespace ferry::fleet::testing {
 namespace {
@@ -64,6 +65,52 @@ TEST_F(DiskPools, AJobCountsTheDisksOfGuestsThatWait) {
   rig.submit(kEvacuate);
   rig.run(1s);
   EXPECT_EQ(rig.job().bytes_total(), 2 * 1064.0 * kMiB);
+}
+
+class LocalFiles : public ::testing::Test {
+ protected:
+  LocalFiles() {
+    for (auto& [name, host] : rig.hosts.hosts) {
+      host.self.mutable_hypervisor()->set_qemu_version("10.0.0");
+      host.self.mutable_census();
+      wire::DiskPool& pool = *host.self.add_pools();
+      pool.set_name("local");
+      pool.set_free_mib(name == "r0h2" ? 2000 : 900);
+    }
+    rig.run(1s);
+    rig.create("web", "r0h0", 64, "machine {}");
+    rig.run(1s);
+    disks.set_pool("local");
+    disks.add_blocks(wire::kMostDiskBlocks);
+    wire::DiskFile& file = *disks.add_files();
+    file.set_path("/pool/web.qcow2");
+    file.set_kind(wire::DiskFile::GROWING);
+    file.set_data_mib(800);
+    *rig.hosts["r0h0"].images.at("web").guest.mutable_condition()->mutable_disks() = disks;
+    rig.run(1s);
+  }
+
+  wire::LocalDisks disks;
+  Rig rig{1, 3, 8192};
+};
+
+TEST_F(LocalFiles, CountAsTheirDataAndNotAsWhatTheyMayGrowTo) {
+  const api::Plan plan = rig.submit(R"(kind: evacuate hosts: "r0h0" dry_run: true)").plan();
+  ASSERT_EQ(plan.moves_size(), 1);
+  EXPECT_EQ(plan.moves(0).destination(), "r0h2");
+  EXPECT_EQ(plan.moves(0).disk_mib(), 800U + 100 + 64);
+  EXPECT_EQ(plan.bytes_total(), 864.0 * kMiB);
+  EXPECT_EQ(rig.vm("web").pool(), "local");
+}
+
+TEST_F(LocalFiles, AreNamedInTheOrdersOfTheirMove) {
+  rig.hosts["r0h0"].images.at("web").ignores_stop = true;
+  rig.submit(R"(kind: evacuate hosts: "r0h0")");
+  rig.run(2s);
+  const auto& move = rig.hosts["r0h0"].images.at("web").outbound;
+  ASSERT_TRUE(move.has_value());
+  EXPECT_TRUE(wire::are_same_files(move.value().spec().disks(), disks));
+  EXPECT_FALSE(move.value().spec().may_slow_writes());
 }
 
 // The move of `a` to r0h1 stands before its stop.

@@ -3,7 +3,7 @@
 
 #include "core/fleet/model/guest_labels.h"
 #include "core/fleet/status/judge.h"
-#include "wire/disks.h"
+#include "core/fleet/status/views.h"
 #include "wire/proof.h"
 
 namespace ferry::fleet {
@@ -123,7 +123,7 @@ void Judge::count_guests(const Host& host, HostStatus& status) const {
       status.members.push_back(label);
     if (!is_to_be_emptied || !vm->status->can_be_planned()) continue;
     ++status.waiting_guests;
-    status.waiting_pages += vm->spec->pages() + wire::blocks_of(vm->spec->disks());
+    status.waiting_pages += pages_to_send(*vm);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "core/fleet/planner/links.h"
+#include "wire/disks.h"
 
 namespace ferry::fleet {
 namespace {
@@ -37,7 +38,7 @@ bool runs_freely(const Migration& move) {
   return report && !move.status->one_sided && move.source->status->steady &&
          move.destination->status->steady && !report->fallback() && !report->small_segments() &&
          report->forwarder().empty() && !move.progress->lacks_memory() &&
-         !move.progress->passes_zeros() && !move.spec.vm().has_disks();
+         !move.progress->passes_zeros() && !wire::moves_disks(move.spec);
 }
 
 // Pages that are sent a second time are not in the count that rates are read from.
@@ -398,7 +399,7 @@ void Learner::note_arrival(const Migration& migration) {
   clear_mended_hosts(migration);
   const api::Migration& figures = migration.progress->figures;
   if (migration.released_at && !migration.was_held_back && figures.pauses() == 0 &&
-      migration.spec.bandwidth_mbit() == 0 && !migration.spec.vm().has_disks()) {
+      migration.spec.bandwidth_mbit() == 0 && !wire::moves_disks(migration.spec)) {
     migration.source->experience.value_.departures.add(
         *migration.destination, figures.bytes_total(),
         to_seconds(model_.now() - *migration.released_at));

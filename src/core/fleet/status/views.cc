@@ -13,6 +13,7 @@
 #include "core/fleet/status/reconciler.h"
 #include "core/fleet/status/routes.h"
 #include "core/fleet/status/stall.h"
+#include "wire/disks.h"
 #include "wire/machine.h"
 
 namespace ferry::fleet {
@@ -47,8 +48,9 @@ void count_flights(const Model& model, const Job& job, api::Job& view) {
     const Progress& progress = *migration->progress;
     const api::Migration& move = progress.figures;
     const bool paused = migration->status->state == api::Migration::paused;
-    const double size =
-        move.bytes_total() > 0 ? move.bytes_total() : to_bytes(migration->spec.vm().pages());
+    const uint64_t blocks = wire::data_blocks_of(wire::disks_of(migration->spec));
+    const double size = move.bytes_total() > 0 ? move.bytes_total()
+                                               : to_bytes(migration->spec.vm().pages() + blocks);
     vms.set_moving(vms.moving() + 1);
     vms.set_paused(vms.paused() + paused);
     view.set_bytes_total(view.bytes_total() + size);
@@ -131,6 +133,14 @@ const wire::GuestCondition& condition_of(const Vm& vm) {
   return image ? image->condition() : wire::GuestCondition::default_instance();
 }
 
+const wire::LocalDisks& local_disks_of(const Vm& vm) {
+  return vm.spec->has_machine() ? condition_of(vm).disks() : vm.spec->disks();
+}
+
+uint64_t pages_to_send(const Vm& vm) {
+  return vm.spec->pages() + wire::data_blocks_of(local_disks_of(vm));
+}
+
 wire::VmSpec rewired_spec_of(const Vm& vm) {
   return wire::as_it_runs(*vm.spec, condition_of(vm), vm.host().report->hypervisor());
 }
@@ -204,6 +214,12 @@ api::Host view_of(const Model& model, const Host& host) {
   view.set_safe_to_reboot(status.safe_to_reboot && !may_open_unrebooted(model, host));
   view.set_patched(job && job->is(api::JobRequest::rolling) && host.phase() == Phase::DONE);
   view.set_patch_level(host.report->patch_level());
+  for (const wire::DiskPool& pool : host.report->pools()) {
+    api::Host::Pool& shown = *view.add_pools();
+    shown.set_name(pool.name());
+    shown.set_free_mib(static_cast<uint32_t>(std::min<uint64_t>(pool.free_mib(), UINT32_MAX)));
+    shown.set_trouble(pool.trouble());
+  }
   view.set_hypervisor(describe(host.report->hypervisor()));
   if (host.report->has_hypervisor()) {
     view.set_hypervisor_kind(fmt::format("{:016x}", *host.hypervisor_digest));
@@ -272,6 +288,10 @@ api::Vm view_of(const Model& model, const Vm& vm) {
     view.set_no_hybrid(*why);
   }
   view.set_unmovable(condition.unmovable());
+  if (const wire::LocalDisks& disks = local_disks_of(vm); !disks.blocks().empty()) {
+    view.set_disk_mib(static_cast<uint32_t>(wire::mib_of(disks)));
+    view.set_pool(disks.pool());
+  }
   if (spec.has_machine()) *view.mutable_machine() = wire::spell_out(rewired_spec_of(vm).machine());
   for (const Migration* migration : *vm.migrations) {
     if (migration->status->in_flight() == status.moving) view.set_migration(migration->spec.id());
@@ -365,7 +385,7 @@ api::Job view_of(const Model& model, const Job& job, const Query& waiting) {
   if (job.is(api::JobRequest::migrate)) {
     for (const Vm* vm : waiting_guests(model, job)) {
       vms.set_waiting(1);
-      view.set_bytes_total(view.bytes_total() + to_bytes(vm->spec->pages()));
+      view.set_bytes_total(view.bytes_total() + to_bytes(pages_to_send(*vm)));
     }
   }
   count_guests(model, job, vms);

@@ -10,6 +10,10 @@ namespace ferry::fleet {
 
 // What the guest's host reports of the guest's process.
 const wire::GuestCondition& condition_of(const Vm& vm);
+// A model's, or those that a real VM has now. They have no blocks if there are none.
+const wire::LocalDisks& local_disks_of(const Vm& vm);
+// Its memory, and the data on those disks.
+uint64_t pages_to_send(const Vm& vm);
 // Its spec, with what it needs now if its host has said so.
 wire::VmSpec rewired_spec_of(const Vm& vm);
 // Why a move that has sent every page does not end; empty if it is not held up in that way.

@@ -35,6 +35,14 @@ void HostSettings::declare_options(CLI::App& app) {
   app.add_option("--vm-risks", risks, "What to accept: root-qemu, sanlock, qemu-namespace")
       ->delimiter(',')
       ->check(CLI::IsMember({kRootQemu, kSanlock, kQemuNamespace}));
+  // Lets guests have local disks, which move with them. Off because only the site knows which
+  // storage is local. See journal/local-disks.md.
+  app.add_option("--pools", pools, "NAME=FOLDER,... for local disks")->delimiter(',');
+  // The same for block devices, such as logical volumes. Off for the same reason, and because a
+  // before-move command must make each on its destination. See journal/real-disks.md.
+  app.add_option("--local-devices", local_devices, "DIR,... whose block devices are local disks")
+      ->delimiter(',')
+      ->check(absolute);
   app.add_option("--libvirt", libvirt, "The URI of this host's libvirt");
   app.add_option("--libvirt-definitions", libvirt_definitions, "Where it keeps each NAME.xml");
   // Lets VMs under KVM move in hybrid mode, and so stall less, on a host that has not been
@@ -51,6 +59,8 @@ std::vector<std::string> HostSettings::to_arguments() const {
   for (const std::string& bridge : bridges) arguments.push_back("--vm-bridges=" + bridge);
   for (const std::string& device : devices) arguments.push_back("--vm-devices=" + device);
   for (const std::string& risk : risks) arguments.push_back("--vm-risks=" + risk);
+  for (const std::string& pool : pools) arguments.push_back("--pools=" + pool);
+  for (const std::string& folder : local_devices) arguments.push_back("--local-devices=" + folder);
   if (hybrid_under_kvm) arguments.emplace_back("--hybrid-under-kvm=true");
   return arguments;
 }
