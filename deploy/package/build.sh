@@ -48,7 +48,7 @@ put deploy/systemd/tmpfiles.conf usr/lib/tmpfiles.d/ferry.conf
 put deploy/completion/ferry.bash usr/share/bash-completion/completions/ferry
 put deploy/completion/ferry.zsh usr/share/zsh/vendor-completions/_ferry
 put_in usr/share/ferry deploy/config/*.toml deploy/prometheus/{alerts,prometheus}.yml
-put_in usr/share/ferry deploy/systemd/libvirt.conf deploy/libvirt/apparmor-rules
+put_in usr/share/ferry deploy/systemd/{libvirt,local-disks}.conf deploy/libvirt/apparmor-rules
 install -D -t "$TREE/usr/lib/ferry" deploy/libvirt/{prepare-libvirt,qemu-hook}
 put deploy/grafana/ferry.json usr/share/ferry/grafana.json
 install -D -t "$TREE/usr/share/ferry" deploy/commands/*

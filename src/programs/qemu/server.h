@@ -44,9 +44,12 @@ class Server {
   void work(const std::function<void(std::string)>& on_end);
   std::optional<Task> take_task();
   void obey(const Task& task);
+  void obey_about_disks(const Task& task);
   Result<> load(const Task& task);
   void answer_with_file(const Connection& connection, const Result<Fd>& file) const;
 
+  static void send(const Connection& connection, const wire::GuestStatus& status,
+                   std::span<const int> fds = {});
   void answer(const Connection& connection, const Result<>& done, std::span<const int> fds = {},
               uint64_t state_file_bytes = 0) const;
 

@@ -86,13 +86,8 @@ std::string identifier_at(const std::filesystem::path& folder) {
   return "";
 }
 
-struct Layer {
-  pugi::xml_node node;
-  std::string path;
-  std::string place;
-};
+}  // namespace
 
-// Each disk and backing file that has a path.
 std::vector<Layer> layers_in(const pugi::xml_document& document) {
   std::vector<Layer> layers;
   for (const pugi::xpath_node& disk : document.select_nodes("domain[1]/devices/disk")) {
@@ -106,8 +101,6 @@ std::vector<Layer> layers_in(const pugi::xml_document& document) {
   }
   return layers;
 }
-
-}  // namespace
 
 Sighting Sighting::of(const std::string& path) {
   struct stat file{};

@@ -23,6 +23,15 @@ struct Sighting {
   ino_t inode = 0;
 };
 
+struct Layer {
+  pugi::xml_node node;  // the <disk>, or one of its <backingStore>s
+  std::string path;
+  std::string place;  // its target, and how deep it lies in that disk's backing chain
+};
+
+// Each disk and backing file that has a path, of the document's first domain.
+std::vector<Layer> layers_in(const pugi::xml_document& document);
+
 // What each of QEMU's block nodes was opened on, by the node's name.
 using OpenedFiles = std::map<std::string, Sighting>;
 

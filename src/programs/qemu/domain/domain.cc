@@ -19,6 +19,7 @@
 #include "programs/qemu/domain/leftovers.h"
 #include "programs/qemu/domain/own_ram.h"
 #include "programs/qemu/domain/release.h"
+#include "programs/qemu/local/local_files.h"
 #include "wire/machine.h"
 
 namespace ferry::qemu {
@@ -119,7 +120,7 @@ Result<> Domain::check(const Description& description) {
     reasons.push_back(fmt::format("the domain's <name> is not '{}'", identity_.vm.value));
   }
   if (!reasons.empty()) return fail(join(reasons));
-  if (!identity_.incoming) return {};
+  if (!identity_.incoming) return check_none_stale(host_, here.live);
 
   offered_digest_ = description.digest();
   source_facts_ = SourceFacts::parse(description.facts);
@@ -127,8 +128,7 @@ Result<> Domain::check(const Description& description) {
   Result<Disks> disks = Disks::open(description.live);
   if (!disks) return fail(disks.error());
   disks_ = std::move(*disks);
-  reasons =
-      disks_.find_strangers(description, identity_.vm, Generation(identity_.generation.value - 1));
+  reasons = find_strangers(description);
   for (const std::string& bridge :
        select(parse_xml(description.live), "domain/devices/interface/source/@bridge")) {
     bridges_[bridge] = ::if_nametoindex(bridge.c_str());
@@ -136,6 +136,31 @@ Result<> Domain::check(const Description& description) {
   if (Result<> local = check_tpm_state_is_local(description.live); !local) return local;
   if (const Result<> up = check_bridges(); !up) reasons.push_back(up.error());
   return reasons.empty() ? Result<>() : fail(join(reasons));
+}
+
+Result<> Domain::await_local_files(const Description& description) {
+  Result<wire::LocalDisks> local = read_arriving_files(folder_);
+  if (!local) return fail(local.error());
+  arrived_files_ = std::move(*local);
+  if (!wire::has_files(arrived_files_)) return {};
+  const Description rest = without_files(description, arrived_files_);
+  std::vector<std::string> reasons = find_obstacles(rest.with_real_cpu(), host_);
+  if (reasons.empty()) reasons = find_strangers(description);
+  if (!reasons.empty()) return fail(join(reasons));
+  await_arriving_files(folder_);
+  return {};
+}
+
+// This host's agent has made the local disks, so only the others must be the source's own files.
+std::vector<std::string> Domain::find_strangers(const Description& description) const {
+  const Generation sources(identity_.generation.value - 1);
+  if (!wire::has_files(arrived_files_)) {
+    return disks_.find_strangers(description, identity_.vm, sources);
+  }
+  const Description shared = without_files(description, arrived_files_);
+  const Result<Disks> disks = Disks::open(shared.live);
+  if (!disks) return {disks.error()};
+  return disks->find_strangers(shared, identity_.vm, sources);
 }
 
 // A bridge that was made anew since libvirt started QEMU no longer has the VM's port.
@@ -357,6 +382,11 @@ std::string Domain::obstacles() const {
   return obstacles_;
 }
 
+wire::LocalDisks Domain::local_files() const {
+  const MutexLock lock(mutex_);
+  return needs_.disks();
+}
+
 void Domain::tell_needs(wire::GuestStatus& status) const {
   const MutexLock lock(mutex_);
   status.MergeFrom(needs_);
@@ -489,7 +519,10 @@ Result<Description> Domain::look(bool ours, bool is_locked) {
   const Result<std::vector<std::string>> hindrances = find_hindrances(*domain, running);
   if (!hindrances) return fail(hindrances.error());
   std::ranges::copy(*hindrances, std::back_inserter(reasons));
-  const Result<std::string> devices = identify_block_devices(description->live);
+  const Result<wire::LocalDisks> own = find_local_files(host_, *description);
+  if (!own) reasons.push_back(own.error());
+  const Result<std::string> devices =
+      identify_block_devices(own ? without_files(description->live, *own) : description->live);
   if (!devices) reasons.push_back(devices.error());
   description->devices = devices.value_or("");
   if (ours && reasons.empty() && (!awaited_ || !own_ram::is_used_by(host_, running))) {
@@ -499,6 +532,7 @@ Result<Description> Domain::look(bool ours, bool is_locked) {
   wire::GuestStatus needs;
   needs.set_bridges(bridges_of(*description));
   *needs.mutable_machine() = needs_of(*description, host_cpu_ ? &*host_cpu_ : nullptr);
+  if (own && wire::has_files(*own)) *needs.mutable_disks() = *own;
   {
     const MutexLock lock(mutex_);
     obstacles_ = join(reasons);

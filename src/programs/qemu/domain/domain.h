@@ -45,6 +45,9 @@ class Domain {
 
   // Fails, with every reason, unless this host may run that domain, and can.
   Result<> check(const Description& description);
+  // Before that, for a destination. If the VM has local disks, this waits until they have come,
+  // which may take hours. So it first fails for whatever it can tell without them.
+  Result<> await_local_files(const Description& description);
   // Has libvirt start QEMU. Returns once it has, which needs Process::equip() meanwhile. For a new
   // VM the library in QEMU must fake the `cont` of that start. A destination's has none.
   Result<> start(const Description& description);
@@ -102,6 +105,9 @@ class Domain {
   // Adds what it needed of a host when the thread last looked. Thread-safe.
   void tell_needs(wire::GuestStatus& status) const;
   const HostSettings& host() const { return host_; }
+  const std::filesystem::path& folder() const { return folder_; }
+  // Those that it had when the thread last looked. Thread-safe.
+  wire::LocalDisks local_files() const;
   DiskWatch& disk_watch() { return disk_watch_; }
   // Of the description when the thread last found the VM fit to move. Thread-safe.
   uint64_t latest_digest() const { return latest_digest_; }
@@ -132,6 +138,7 @@ class Domain {
   static constexpr const char* kHasJob = "libvirt is saving, dumping or migrating it";
 
   Result<Description> describe_for_handover(bool is_locked);
+  std::vector<std::string> find_strangers(const Description& description) const;
   bool was_offered_with(const char* flag) const;
   void watch();
   Result<> end_arrival();
@@ -178,6 +185,7 @@ class Domain {
   std::atomic<Time> idle_run_seen_at_ = Time::min();
   std::atomic<bool> runs_outside_ferry_ = false;
   Disks disks_;
+  wire::LocalDisks arrived_files_;  // on a destination
   DiskWatch disk_watch_;
   SourceFacts source_facts_;
   std::map<std::string, unsigned> bridges_;  // the index of each

@@ -10,6 +10,7 @@
 #include "programs/qemu/checks/policy.h"
 #include "programs/qemu/disks/disks.h"
 #include "programs/qemu/enrolled/admission.h"
+#include "programs/qemu/local/local_files.h"
 #include "programs/qemu/state/blocks.h"
 #include "wire/census.h"
 #include "wire/domain_names.h"
@@ -53,6 +54,7 @@ Result<> inspect(const HostSettings& host, const libvirt::Handle& domain,
   if (const auto reasons = find_obstacles(*description, host); !reasons.empty()) {
     return fail(join(reasons));
   }
+  if (Result<> sound = check_none_stale(host, *running); !sound) return sound;
   const Result<std::string> local = libvirt::local_xml(domain);
   if (!local) return fail(local.error());
   if (Result<> fit = enrolled::check_plain_disks(host, *local, /*owners_stay=*/true); !fit) {
@@ -67,7 +69,14 @@ Result<> inspect(const HostSettings& host, const libvirt::Handle& domain,
   const Result<std::vector<std::string>> hindrances = find_hindrances(domain, *running);
   std::vector<std::string> reasons = hindrances.value_or(std::vector<std::string>());
   if (!hindrances) reasons.push_back(hindrances.error());
-  if (const auto devices = identify_block_devices(*running); !devices) {
+  const Result<wire::LocalDisks> own = find_local_files(host, *description);
+  if (!own) reasons.push_back(own.error());
+  if (own && wire::has_files(*own)) {
+    found.set_pool(own->pool());
+    found.set_disk_mib(wire::mib_of(*own));
+  }
+  if (const auto devices = identify_block_devices(own ? without_files(*running, *own) : *running);
+      !devices) {
     reasons.push_back(devices.error());
   }
   if (!host_cpu && has_host_cpu(*running)) {
@@ -94,7 +103,10 @@ Verdicts inspect_all(const HostSettings& host, const Inspector::Subjects& subjec
     const auto& [name, subject] = entry;
     Verdict& verdict = all.domains[name];
     verdict.id = subject.id;
-    verdict.storage = storage_of(subject.disks, all.storage);
+    // No other host need share a disk that moves with its VM.
+    std::vector<std::string> shared = subject.disks;
+    std::erase_if(shared, [&](const std::string& path) { return is_local_disk(host, path); });
+    verdict.storage = storage_of(shared, all.storage);
     if (subject.is_under_ferry) continue;
     if (!connection) {
       Result<libvirt::Connection> made = libvirt::connect(host.libvirt);

@@ -5,6 +5,7 @@
 #include "programs/qemu/domain/release.h"
 #include "programs/qemu/enrolled/disk_owners.h"
 #include "programs/qemu/enrolled/foreign_qemu.h"
+#include "programs/qemu/local/local_files.h"
 
 namespace ferry::qemu::enrolled {
 namespace {
@@ -70,7 +71,10 @@ Result<> check_plain_disks(const HostSettings& host, const std::string& local_xm
   }
   if (owners_stay) return {};
   const Result<std::string> located = with_volume_paths(host, local_xml);
-  return located ? check_disk_owners(*located) : fail(located.error());
+  if (!located) return fail(located.error());
+  // No other host uses a local disk. Whether those can move is told elsewhere.
+  const Result<wire::LocalDisks> local = find_local_files(host, Description{.live = *located});
+  return check_disk_owners(local ? without_files(*located, *local) : *located);
 }
 
 Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, Domain& domain,

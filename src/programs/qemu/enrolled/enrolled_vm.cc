@@ -67,6 +67,7 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
             status_file_of(domain.host().libvirt, identity.vm.value)),
       record_(std::move(record), identity.shape.vcpus),
       clock_(domain.finder(), /*incoming=*/false),
+      rounds_(parts_for_rounds()),
       handover_(participants()) {
   monitor_.set_on_event([this](const Json& event) {
     if (text_at(event, "/event") == kLastStatusEvent) {
@@ -87,12 +88,28 @@ Participants EnrolledVm::participants() {
       .domain = domain_,
       .monitor = monitor_,
       .opened = opened_,
+      .rounds = rounds_,
       .qemu = [this] { return qemu_.pid(); },
       .xml_while_without_disks = xml_while_without_disks,
       .explain = [](const std::string& error) { return error; },
       .if_resized = kChangedSinceOffer,
       .inherits_handover = notes_.stage != Stage::kFree,
   });
+}
+
+DiskRounds::Parts EnrolledVm::parts_for_rounds() {
+  const auto qemu = [this] {
+    using enum DiskRounds::Qemu;
+    if (saved_state_) return life_.is_disturbed() ? kMustNotBeAsked : kHoldsVm;
+    return notes_.stage == Stage::kFree ? kAnswers : kMustNotBeAsked;
+  };
+  return {.monitor = monitor_,
+          .opened = opened_,
+          .qemu = qemu,
+          .local_files = [this] { return domain_.local_files(); },
+          .folder = domain_.folder(),
+          .control_block_fd = guest::kControlBlockFd,
+          .may_inherit = !domain_.host().pools.empty()};
 }
 
 Result<> EnrolledVm::enter(Stage stage) {

@@ -8,6 +8,7 @@
 #include "programs/qemu/enrolled/silence.h"
 #include "programs/qemu/handover/handover.h"
 #include "programs/qemu/links/driver.h"
+#include "programs/qemu/local/disk_rounds.h"
 #include "programs/qemu/state/blocks.h"
 #include "programs/qemu/state/clock_keeper.h"
 #include "programs/qemu/state/run_record.h"
@@ -30,6 +31,7 @@ class EnrolledVm final : public Driver {
   Result<> run() override;
   Result<> track(const wire::GuestCommand::Track& command) override;
   Result<> release() override;
+  DiskRounds& disk_rounds() override { return rounds_; }
   Result<Duration> tend() override;
   int monitor_fd() const override { return monitor_.fd(); }
   wire::GuestStatus status() const override;
@@ -58,6 +60,7 @@ class EnrolledVm final : public Driver {
   };
 
   Participants participants();
+  DiskRounds::Parts parts_for_rounds();
   Result<> enter(Stage stage);
   Result<> look();
   bool runs_in_handover() const;
@@ -104,6 +107,7 @@ class EnrolledVm final : public Driver {
   bool was_left_running_ = false;  // by a libvirtd that ended in the handover
   bool may_lack_disks_ = true;     // QEMU, in the handover, which an earlier process may have begun
   OpenedFiles opened_;
+  DiskRounds rounds_;
   Handover handover_;
   std::string drives_;  // their summary when opened_ was made
   std::optional<Offered> offer_;

@@ -93,7 +93,8 @@ class Tpm final : public OfDriver {
 };
 
 // Both hosts open the same files, and only one QEMU at a time may write them. QEMU opens each again
-// by its path whenever it gives it up or takes it over.
+// by its path whenever it gives it up or takes it over. To QEMU, a local disk's copy is such a
+// file.
 class SharedDisks final : public OfDriver {
  public:
   using OfDriver::OfDriver;
@@ -181,6 +182,17 @@ class Bitmaps final : public OfDriver {
   BitmapCopies copies_{/*may_exist=*/parts().inherits_handover};
 };
 
+// The agents copy them. The destination's has all of them, synced, before the Load.
+class LocalDisks final : public OfDriver {
+ public:
+  using OfDriver::OfDriver;
+
+  Result<> stop(Stop step, Description& /*description*/) override {
+    if (step == Stop::kCompare) return parts().rounds.check_before_stop();
+    return step == Stop::kHold ? parts().rounds.find_last_writes() : Result<>();
+  }
+};
+
 }  // namespace
 
 Participants list_participants(const DriversParts& parts) {
@@ -190,6 +202,7 @@ Participants list_participants(const DriversParts& parts) {
   all.push_back(std::make_unique<Tpm>(parts));
   all.push_back(std::make_unique<SharedDisks>(parts));
   all.push_back(std::make_unique<Bitmaps>(parts));
+  all.push_back(std::make_unique<LocalDisks>(parts));
   return all;
 }
 

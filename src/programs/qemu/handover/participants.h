@@ -5,6 +5,7 @@
 #include "programs/qemu/domain/domain.h"
 #include "programs/qemu/handover/handover.h"
 #include "programs/qemu/links/qmp.h"
+#include "programs/qemu/local/disk_rounds.h"
 
 namespace ferry::qemu {
 
@@ -15,6 +16,7 @@ struct DriversParts {
   Domain& domain;
   Qmp& monitor;
   const OpenedFiles& opened;
+  DiskRounds& rounds;
   std::function<pid_t()> qemu;
   // The domain's XML, if QEMU may have given its disks up and has yet to take them back.
   std::function<std::optional<std::string>()> xml_while_without_disks;
@@ -25,7 +27,8 @@ struct DriversParts {
   std::function<Result<>()> check_flash;        // only for a destination
 };
 
-// The definition, UEFI variables, TPM, disks and bitmaps, in this order. A driver may add more.
+// The definition, UEFI variables, TPM, disks, bitmaps and local disks, in this order. A driver may
+// add more.
 Participants list_participants(const DriversParts& parts);
 
 }  // namespace ferry::qemu

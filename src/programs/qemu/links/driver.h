@@ -11,6 +11,8 @@
 
 namespace ferry::qemu {
 
+class DiskRounds;
+
 constexpr Duration kHungAfter = 2s;  // of a QEMU that owes an answer
 // libvirt ends or restarts a VM that has powered off at once, unless libvirtd is down or hung.
 constexpr Duration kTimeForLibvirtToEndIt = 5s;
@@ -34,6 +36,7 @@ class Driver {
   virtual Result<> load(std::string_view state) = 0;
   virtual Result<> track(const wire::GuestCommand::Track& command) = 0;
   virtual Result<> sample() = 0;
+  virtual DiskRounds& disk_rounds() = 0;
   // Leaves the VM to libvirt. After that only the thread-safe calls may be made, and the VM
   // outlives this process. A failure leaves it under Ferry.
   virtual Result<> release() = 0;

@@ -38,6 +38,7 @@ Vm::Vm(Dock& dock, Process& qemu, Qmp monitor, Domain& domain, guest::Identity i
       libvirt_(qemu, qmp_, domain),
       record_(std::move(record), identity_.shape.vcpus),
       clock_(domain.finder(), identity_.incoming),
+      rounds_(parts_for_rounds()),
       handover_(participants()) {
   set_up_monitor();
 }
@@ -52,6 +53,7 @@ Participants Vm::participants() {
       .domain = domain_,
       .monitor = qmp_,
       .opened = opened_,
+      .rounds = rounds_,
       .qemu = [this] { return qemu_.pid(); },
       .xml_while_without_disks = xml_while_without_disks,
       .explain = [this](const std::string& /*error*/) { return qemu_.explain_end(); },

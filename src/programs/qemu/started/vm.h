@@ -6,6 +6,7 @@
 #include "programs/qemu/handover/handover.h"
 #include "programs/qemu/links/driver.h"
 #include "programs/qemu/links/qmp.h"
+#include "programs/qemu/local/disk_rounds.h"
 #include "programs/qemu/started/dock.h"
 #include "programs/qemu/started/libvirt_view.h"
 #include "programs/qemu/started/logged_writes.h"
@@ -44,6 +45,7 @@ class Vm final : public Driver {
   Result<> load(std::string_view state) override;
   Result<> track(const wire::GuestCommand::Track& command) override;
   Result<> sample() override;
+  DiskRounds& disk_rounds() override { return rounds_; }
   Result<> release() override;
 
   // Between commands: handles QEMU's events and does what is due. Returns when to call it again,
@@ -84,6 +86,7 @@ class Vm final : public Driver {
   Result<> resume();
 
   // vm_disks.cc
+  DiskRounds::Parts parts_for_rounds();
   bool has_writable_flash();
   Result<> note_opened_files();
   Result<> check_files();
@@ -144,6 +147,7 @@ class Vm final : public Driver {
   Fd userfaultfd_;  // of the QEMU in which the VM arrived. Each new agent asks for it
   std::optional<std::string> move_before_revert_;
   OpenedFiles opened_;
+  DiskRounds rounds_;
   Handover handover_;
   std::string drives_;                     // what they had when ping() last looked
   std::vector<int64_t> saved_disk_sizes_;  // those that saved_state_ is for

@@ -1,6 +1,7 @@
 // What a Vm knows of its disks, and how a suspended one gives them up and takes them back.
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include "programs/guest/server.h"
 #include "programs/qemu/disks/drives.h"
 #include "programs/qemu/started/vm.h"
 
@@ -19,6 +20,21 @@ Result<Fd> listen_to_nobody() {
 }
 
 }  // namespace
+
+DiskRounds::Parts Vm::parts_for_rounds() {
+  const auto qemu = [this] {
+    if (state_ == State::kHeld) return DiskRounds::Qemu::kHoldsVm;
+    const bool is_at_home = state_ == State::kRunning || state_ == State::kStopped;
+    return is_at_home && !halted_ && !ending_ ? DiskRounds::Qemu::kAnswers
+                                              : DiskRounds::Qemu::kMustNotBeAsked;
+  };
+  return {.monitor = qmp_,
+          .opened = opened_,
+          .qemu = qemu,
+          .local_files = [this] { return domain_.local_files(); },
+          .folder = domain_.folder(),
+          .control_block_fd = guest::kControlBlockFd};
+}
 
 bool Vm::has_writable_flash() {
   const Json drives = qmp_.call("query-block").value_or(nullptr);
