@@ -2,18 +2,20 @@
 
 import collections
 import functools
+import json
 import re
 import time
 import types
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeGuard
 
 from nova import context as contexts
 from nova import exception, objects, utils
 from nova.compute import power_state
 from nova.objects import base
 from nova.virt.libvirt import driver, guest, migration
+from nova.virt.libvirt import utils as libvirt_utils
 from oslo_log import log
 
 from ferry_nova.api import Api, Json, Refused, Unavailable, is_running
@@ -124,6 +126,29 @@ class FerryDriver(driver.LibvirtDriver):
 
     # Live migration.
 
+    def pre_live_migration(
+        self,
+        context: Any,
+        instance: Any,
+        block_device_info: Any,
+        network_info: Any,
+        disk_info: str | None,
+        migrate_data: Any,
+    ) -> Any:
+        """On the destination. Nova makes empty disks for libvirt to fill, in a folder that it has
+        just made. Ferry overwrites no file, so those go again. The bases that Nova fetched stay."""
+        data = super().pre_live_migration(
+            context, instance, block_device_info, network_info, disk_info, migrate_data
+        )
+        if not (disk_info and data.block_migration) or data.is_shared_instance_path:
+            return data
+        vm = self._ferry.guest_of(instance.name, instance.uuid)
+        if _is_ferrys(vm) and not _obstacle_to(vm, data):
+            folder = Path(libvirt_utils.get_instance_path_at_destination(instance, data))
+            for disk in json.loads(disk_info):
+                (folder / Path(disk["path"]).name).unlink(missing_ok=True)
+        return data
+
     def _live_migration(
         self,
         context: Any,
@@ -157,9 +182,9 @@ class FerryDriver(driver.LibvirtDriver):
     def _guest_to_move(self, instance: Any, data: Any) -> Json | None:
         """None if libvirt is to migrate it, which it can while the VM has the QEMU that it started."""
         vm = self._ferry.guest_of(instance.name, instance.uuid)
-        if vm is None or vm["state"] in ("shut_down", "failed"):
+        if not _is_ferrys(vm):
             return None
-        obstacle = "its disks are not shared" if data.block_migration else vm.get("unmovable")
+        obstacle = _obstacle_to(vm, data)
         if obstacle and vm.get("foreign_qemu"):
             LOG.info("libvirt will migrate it, since %s", obstacle, instance=instance)
             return None
@@ -354,6 +379,16 @@ class _Progress:
         left = total - done
         info = guest.JobInfo(memory_total=total, memory_processed=done, memory_remaining=left)
         migration.save_stats(self._instance, self._record, info, 100 * left // total)
+
+
+def _is_ferrys(vm: Json | None) -> TypeGuard[Json]:
+    return vm is not None and vm["state"] not in ("shut_down", "failed")
+
+
+def _obstacle_to(vm: Json, data: Any) -> str:
+    if data.block_migration and not vm.get("pool") and not vm.get("unmovable"):
+        return "its disks are not shared, and are in none of its agent's pools"
+    return str(vm.get("unmovable", ""))
 
 
 def _within(seconds: float, is_so: Callable[[], bool]) -> bool:
