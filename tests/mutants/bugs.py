@@ -582,6 +582,25 @@ BUGS = [
         unit_test="migration_test:DisksUnderFaults.LoseNoWrite",
     ),
     Bug(
+        "last-writes-forgotten",
+        "a real VM's last round lacks what it wrote just before its stop",
+        [
+            (
+                "src/programs/qemu/local/disk_rounds.cc",
+                "bitmaps_.peek([&](const auto& written) { rounds.add(written); })",
+                "bitmaps_.peek([](const auto&) {})",
+            )
+        ],
+        test="test_vm_local_disks.py::test_a_raw_disk_arrives_through_a_reset_and_a_crash_of_each_agent",
+        in_simulator=False,
+    ),
+    Bug(
+        "doubtful-files-exposed",
+        "a real VM's files keep their paths while they are in doubt",
+        [host("disk_copies.cc", "!mark.is_withdrawn() && !guest_of(mark)", "false")],
+        unit_test="host_test:LocalFiles.InDoubtAreWithdrawnAndKeepTheirHostUnsafe",
+    ),
+    Bug(
         "safe-too-soon",
         "a host is called safe to reboot while it still serves pages",
         [

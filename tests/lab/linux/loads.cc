@@ -2,6 +2,7 @@
 // well, and "ferry-lab: WRONG" if a byte is not what it should be.
 //
 //   loads disk     writes and reads /dev/vda, with no cache in the guest
+//   loads ledger   writes numbered blocks to /dev/vda, and prints the last that a flush confirmed
 //   loads reads    keeps many reads of /dev/vda in flight, each into memory of its own
 //   loads churn    maps, forks, frees and zeroes memory
 //   loads video    fills the memory of the VGA card in slot 9, which is device state, and checks it
@@ -10,6 +11,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -17,6 +20,8 @@
 #include <random>
 #include <span>
 #include <string_view>
+#include <thread>
+#include <unordered_map>
 #include <vector>
 
 namespace {
@@ -85,6 +90,41 @@ void report(const char* load, uint64_t rounds) {
     require(pread(disk, buffer.data(), kBlockBytes, block * kBlockBytes) == kBlockBytes,
             "a disk read failed");
     in_buffer[round % kBuffers] = on_disk[block];
+  }
+}
+
+// As a database commits. Write n fills a block with n, so ledger.py can check the disk from
+// outside. Each line also has the longest wait for a write since the last, in microseconds.
+[[noreturn]] void keep_ledger() {
+  using namespace std::chrono_literals;
+  using Clock = std::chrono::steady_clock;
+  constexpr size_t kBlockBytes = 4096;
+  const int disk = open("/dev/vda", O_RDWR | O_DIRECT);
+  require(disk >= 0, "there is no disk");
+  const uint64_t blocks = lseek(disk, 0, SEEK_END) / kBlockBytes;
+  const auto place = [&](uint64_t n) { return (n * 0x9e3779b97f4a7c15 >> 24) % blocks; };
+  std::unordered_map<uint64_t, uint64_t> last;  // by block
+  const Words block = allocate(kBlockBytes);
+  std::mt19937_64 random(std::time(nullptr));
+  Clock::duration worst{};
+  for (uint64_t n = 1;; ++n) {
+    std::ranges::fill(block, last[place(n)] = n);
+    const Clock::time_point began = Clock::now();
+    require(pwrite(disk, block.data(), kBlockBytes, place(n) * kBlockBytes) == kBlockBytes,
+            "a disk write failed");
+    if (n % 25 == 0) require(fdatasync(disk) == 0, "a disk flush failed");
+    worst = std::max(worst, Clock::now() - began);
+    if (n % 4 == 0) {
+      const uint64_t old = place(n - random() % (n % 8 == 0 ? n : std::min<uint64_t>(n, 200)));
+      require(pread(disk, block.data(), kBlockBytes, old * kBlockBytes) == kBlockBytes,
+              "a disk read failed");
+      require(std::ranges::count(block, last[old]) == std::ssize(block), "a block is stale");
+    }
+    if (n % 100 == 0) {
+      std::printf("ferry-lab: ledger %lu %ld\n", n, static_cast<long>(worst / 1us));
+      worst = {};
+    }
+    std::this_thread::sleep_until(began + 2ms);
   }
 }
 
@@ -167,6 +207,7 @@ int main(int argc, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const std::string_view load = argc == 2 ? argv[1] : "";
   if (load == "disk") use_disk();
+  if (load == "ledger") keep_ledger();
   if (load == "reads") read_disk();
   if (load == "churn") churn_memory();
   if (load == "video") use_video_memory();
