@@ -10,6 +10,7 @@
 #include "core/fleet/model/rules.h"
 #include "core/fleet/settings.h"
 #include "wire/census.h"
+#include "wire/disks.h"
 #include "wire/features.h"
 
 namespace ferry::forecast {
@@ -18,12 +19,38 @@ namespace {
 using Cells = std::vector<CellLayout>;
 
 constexpr uint64_t kMaxSketchHosts = 1'000'000;
+constexpr const char* kDefaultPool = "local";
 
 uint64_t pages_of(uint64_t mib) { return mib * kMiB / kPageBytes; }
 
 // The leader handles hosts in order of name, so these names sort as their numbers do.
 std::string numbered(std::string_view kind, size_t number) {
   return fmt::format("{}-{:08}", kind, number);
+}
+
+// For a host that is made up, whose room for disks is not the question.
+void add_boundless_pool(api::Host& host, const std::string& name) {
+  api::Host::Pool& pool = *host.add_pools();
+  pool.set_name(name);
+  pool.set_free_mib(UINT32_MAX);
+}
+
+std::string pool_of(const api::Vm& vm) { return vm.pool().empty() ? kDefaultPool : vm.pool(); }
+
+// A real VM's disks are in its host's reports, and a model's in its own description.
+void add_disks(CellLayout& cell, CellLayout::Guest& guest, const api::Vm& vm) {
+  wire::LocalDisks& disks = guest.spec.has_machine() ? guest.disks : *guest.spec.mutable_disks();
+  disks.set_pool(pool_of(vm));
+  disks.add_blocks(std::min(pages_of(vm.disk_mib()), wire::kMostDiskBlocks));
+  if (guest.spec.has_machine()) {
+    wire::DiskFile& file = *disks.add_files();
+    file.set_path("/disk");
+    file.set_bytes(disks.blocks(0) * kPageBytes);
+    file.set_data_mib(vm.disk_mib());
+  }
+  for (wire::DiskPool& pool : *cell.hosts.at(guest.host).mutable_pools()) {
+    if (pool.name() == disks.pool()) pool.set_free_mib(pool.free_mib() + wire::mib_of(disks));
+  }
 }
 
 struct Room {
@@ -57,6 +84,8 @@ Result<> draw_sketch(Inventory& inventory, std::mt19937_64& random) {
   if (sketch.empty_percent() < 0 || sketch.empty_percent() > 100) {
     return fail("empty_percent is out of range");
   }
+  const bool has_disks = std::ranges::any_of(
+      sketch.guests(), [](const Inventory::Sketch::Guests& group) { return group.disk_mib() > 0; });
   std::vector<std::vector<Room>> rooms(cells);
   for (size_t number = 0; number < cells * hosts; ++number) {
     api::Host& host = *inventory.add_hosts();
@@ -64,6 +93,7 @@ Result<> draw_sketch(Inventory& inventory, std::mt19937_64& random) {
     host.set_rack(numbered("rack", number / sketch.hosts_per_rack()));
     host.set_cell(numbered("cell", number / hosts));
     host.set_memory_mib(sketch.host_memory_mib());
+    if (has_disks) add_boundless_pool(host, kDefaultPool);
     rooms[number / hosts].push_back({host.id(), host.memory_mib()});
   }
   for (std::vector<Room>& of_cell : rooms) {
@@ -79,6 +109,7 @@ Result<> draw_sketch(Inventory& inventory, std::mt19937_64& random) {
       vm.set_id(numbered("guest", placed));
       vm.set_memory_mib(group.memory_mib());
       vm.set_anti_affinity(group.anti_affinity());
+      if (group.disk_mib() > 0) vm.set_disk_mib(group.disk_mib());
       if (auto fits = scatter(vm, rooms[placed++ % cells], random); !fits) return fits;
     }
   }
@@ -109,6 +140,11 @@ void add_host(CellLayout& cell, const api::Host& host, const Inventory& inventor
     report.mutable_census();
   }
   for (const std::string& name : host.namesakes()) add_identity(report, name, "another");
+  for (const api::Host::Pool& listed : host.pools()) {
+    wire::DiskPool& pool = *report.add_pools();
+    pool.set_name(listed.name());
+    pool.set_free_mib(listed.free_mib());
+  }
   report.set_link_mbit(inventory.host_link_mbit());
   const uint32_t uplink_mbit = inventory.rack_uplink_mbit();
   report.set_rack_uplink_mbit(uplink_mbit ? uplink_mbit : UINT32_MAX);
@@ -129,6 +165,7 @@ void add_guest(CellLayout& cell, const api::Vm& vm, bool is_in_job, const Invent
   // A controller that does not say moves an enrolled guest by post-copy.
   if (vm.foreign_qemu()) cell.guests.back().no_hybrid = wire::kOnlyPostcopy;
   if (vm.has_no_hybrid()) cell.guests.back().no_hybrid = vm.no_hybrid();
+  if (vm.disk_mib() > 0) add_disks(cell, cell.guests.back(), vm);
 }
 
 // Whether no job would give it guests. One that a job is emptying or patching is taken to reopen.
@@ -180,6 +217,11 @@ Result<Cells> sort_into_cells(const Inventory& inventory) {
     if (vm.memory_mib() == 0 || place.free_mib < 0) {
       return fail(fmt::format("{} has no memory_mib, or does not fit on {}", vm.id(), vm.host()));
     }
+    if (vm.disk_mib() > 0 && std::ranges::count(cells[place.cell].hosts.at(vm.host()).pools(),
+                                                pool_of(vm), &wire::DiskPool::name) == 0) {
+      return fail(fmt::format("{} has local disks, but {} lists no pool called {}", vm.id(),
+                              vm.host(), pool_of(vm)));
+    }
     add_guest(cells[place.cell], vm, place.is_in_job, inventory);
     if (namesakes.contains(vm.id()))
       add_identity(cells[place.cell].hosts[vm.host()], vm.id(), "its own");
@@ -189,7 +231,11 @@ Result<Cells> sort_into_cells(const Inventory& inventory) {
 
 void add_spares(CellLayout& cell, const Inventory& inventory) {
   api::Host spare;
+  std::set<std::string> pools;
   for (const auto& [name, host] : cell.hosts) {
+    for (const wire::DiskPool& pool : host.pools()) {
+      if (pools.insert(pool.name()).second) add_boundless_pool(spare, pool.name());
+    }
     spare.set_cell(host.cell());
     spare.set_memory_mib(std::max<uint64_t>(spare.memory_mib(), host.memory_pages() / pages_of(1)));
   }

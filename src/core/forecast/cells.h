@@ -20,10 +20,11 @@ struct CellLayout {
     std::string host;
     bool is_in_job = false;
     std::optional<std::string> no_hybrid;  // for its next move, as in the API
+    wire::LocalDisks disks;                // as its host would report a real VM's
   };
 
-  std::map<std::string, wire::Report> hosts;
-  std::vector<std::string> closed_hosts;  // they take no guests, even after their patch
+  std::map<std::string, wire::Report> hosts;  // each pool's `free_mib` is with no guest there
+  std::vector<std::string> closed_hosts;      // they take no guests, even after their patch
   std::set<std::string> racks;
   std::vector<Guest> guests;
   api::Command::SubmitJob job;

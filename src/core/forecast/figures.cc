@@ -101,8 +101,10 @@ api::Plan::Forecast Figures::forecast(const api::Plan& plan, api::Mode mode,
     const bool is_whole = hybrid && goes_whole(later.left * bytes, speed, whole_handover);
     const double split_s = is_whole ? 0 : blackout_s + rest_s;
     const double stall_s = blackout_s + rest_s * (is_whole ? 1 : blocked_share(its_mode));
-    sum.set_bytes_sent(sum.bytes_sent() + std::round(bytes * passes));
-    sum.set_mean_move_s(sum.mean_move_s() + (pass_s * passes + blackout_s) / moves);
+    const double disk_bytes = static_cast<double>(move.disk_mib()) * kMiB;
+    const double move_s = disk_bytes / speed + pass_s * passes + blackout_s;
+    sum.set_bytes_sent(sum.bytes_sent() + std::round(bytes * passes) + disk_bytes);
+    sum.set_mean_move_s(sum.mean_move_s() + move_s / moves);
     sum.set_mean_split_s(sum.mean_split_s() + split_s / moves);
     sum.set_mean_stall_s(sum.mean_stall_s() + stall_s / moves);
   }

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "core/fleet/model/rules.h"
 #include "wire/dirty_log.h"
+#include "wire/disks.h"
 #include "wire/nesting.h"
 #include "wire/receipt.h"
 
@@ -68,7 +69,8 @@ Hosts::Hosts(const CellLayout& cell, const api::Rules& rules, Listener listener,
   for (const CellLayout::Guest& guest : cell.guests) {
     Host& host = hosts_.at(guest.host);
     host.guests.insert(guests_.size());
-    guests_.push_back({.spec = guest.spec, .host = &host, .no_hybrid = guest.no_hybrid});
+    guests_.push_back(
+        {.spec = guest.spec, .host = &host, .no_hybrid = guest.no_hybrid, .disks = guest.disks});
   }
   leader_.set_rules(with_notices_run_for(cell.begins_at, rules));
   leader_.set_hosts(listed);
@@ -142,7 +144,8 @@ void Hosts::end_move(Index index, wire::Outcome::Result result) {
   guest = {.spec = guest.spec,
            .host = moved ? guest.destination : guest.host,
            .generation = guest.generation + moved,
-           .no_hybrid = guest.no_hybrid};
+           .no_hybrid = guest.no_hybrid,
+           .disks = guest.disks};
   guest.host->guests.insert(index);
 }
 
@@ -179,6 +182,12 @@ wire::Report Hosts::report(Host& host) {
                               : (is_split ? Image::SPLIT : Image::INCOMING));
     if (guest.spec.has_machine()) image.mutable_condition()->set_may_run_vms(false);
     if (guest.no_hybrid) image.mutable_condition()->set_no_hybrid(*guest.no_hybrid);
+    if (wire::has_files(guest.disks)) *image.mutable_condition()->mutable_disks() = guest.disks;
+    const wire::LocalDisks& disks = guest.spec.has_disks() ? guest.spec.disks() : guest.disks;
+    for (wire::DiskPool& pool : *report.mutable_pools()) {
+      if (pool.name() != disks.pool()) continue;
+      pool.set_free_mib(pool.free_mib() - std::min(pool.free_mib(), wire::mib_of(disks)));
+    }
     if (guest.move.id().empty()) continue;
     // The leader waits for a real VM's XML, and passes it on unread.
     if (is_source && guest.spec.has_machine()) image.mutable_condition()->set_domain("<domain/>");

@@ -66,6 +66,7 @@ class Hosts {
     bool released = false;
     Progress progress;
     std::optional<std::string> no_hybrid;
+    wire::LocalDisks disks;  // a real VM's
   };
 
   void submit(const CellLayout& cell, Time now);

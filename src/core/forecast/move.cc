@@ -17,9 +17,11 @@ constexpr Duration kTimeToTryPath = 500ms;
 
 }  // namespace
 
-Move::Move(double bytes, api::Mode mode, Duration whole_handover, const Figures& figures, Time now)
+Move::Move(double bytes, api::Mode mode, Duration whole_handover, const Figures& figures, Time now,
+           double disk_bytes)
     : figures_(figures),
       bytes_(bytes),
+      disk_bytes_(disk_bytes),
       mode_(mode),
       whole_handover_(whole_handover),
       prepared_at_(now + figures.prepare_time(bytes)),
@@ -31,7 +33,7 @@ double Move::bytes_left(Time now) const {
 }
 
 double Move::bytes_arrived(Time now) const {
-  if (!has_begun()) return 0;
+  if (phase_ <= Phase::kDisks) return 0;
   return phase_ == Phase::kLaterPasses ? bytes_ : bytes_ - bytes_left(now);
 }
 
@@ -85,7 +87,10 @@ void Move::begin(Phase phase, double share, Time now) {
 
 void Move::begin_next_phase(Time now) {
   const Duration took = now - phase_began_at_;
-  if (phase_ == Phase::kPreparing && mode_ == api::hybrid) return begin(Phase::kFirstPass, 1, now);
+  if (phase_ == Phase::kPreparing && disk_bytes_ > 0) {
+    return begin(Phase::kDisks, disk_bytes_ / bytes_, now);
+  }
+  if (phase_ <= Phase::kDisks && mode_ == api::hybrid) return begin(Phase::kFirstPass, 1, now);
   if (phase_ == Phase::kFirstPass) {
     const auto [recopied, left] = figures_.later_passes(bytes_, took);
     left_to_handover_ = left;

@@ -20,7 +20,9 @@ class Move {
   };
 
   // `whole_handover` is how long a stopped guest may wait for its last pages.
-  Move(double bytes, api::Mode mode, Duration whole_handover, const Figures& figures, Time now);
+  // Local disks go first, and what is written to them meanwhile is left out.
+  Move(double bytes, api::Mode mode, Duration whole_handover, const Figures& figures, Time now,
+       double disk_bytes = 0);
 
   // The move is prepared from the start, but sends nothing until this is called.
   void release() { released_ = true; }
@@ -41,7 +43,7 @@ class Move {
   const Account& account() const { return account_; }
 
  private:
-  enum class Phase { kPreparing, kFirstPass, kLaterPasses, kResidue, kPostcopy, kEnded };
+  enum class Phase { kPreparing, kDisks, kFirstPass, kLaterPasses, kResidue, kPostcopy, kEnded };
 
   double bytes_left(Time now) const;
   Time phase_ends_at() const;
@@ -50,6 +52,7 @@ class Move {
 
   const Figures& figures_;
   const double bytes_;
+  const double disk_bytes_;
   const api::Mode mode_;
   const Duration whole_handover_;
   const Time prepared_at_;

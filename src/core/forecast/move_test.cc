@@ -35,6 +35,18 @@ TEST(Move, TakesAsLongAsItsBytesNeed) {
   EXPECT_EQ(account.pauses, 0u);
 }
 
+TEST(Move, CopiesLocalDisksBeforeItsGuestIsSplit) {
+  const Figures figures{.prepare_s_per_gib = 0};
+  Move move(1.0 * kGiB, api::postcopy, 0s, figures, kStart, /*disk_bytes=*/9.0 * kGiB);
+  move.set_speed(kGiB, kStart);
+  move.release();
+  Time now = kStart;
+  for (Time next = now; !move.ended(); next = move.advance(now)) now = next;
+  EXPECT_NEAR(to_seconds(now - kStart), 10.1, 0.05);
+  EXPECT_NEAR(move.account().split_s, 1, 0.05);
+  EXPECT_EQ(move.account().bytes, 10.0 * kGiB);
+}
+
 TEST(Move, RidesOutACutThatIsShorterThanTheSilenceLimit) {
   const Move::Account account = simulate(api::postcopy, Cut{5s, 1s});
   EXPECT_EQ(account.pauses, 0u);

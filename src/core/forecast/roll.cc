@@ -5,6 +5,7 @@
 #include "base/scheduler.h"
 #include "core/forecast/hosts.h"
 #include "core/forecast/move.h"
+#include "wire/disks.h"
 
 namespace ferry::forecast {
 namespace {
@@ -257,7 +258,8 @@ class Roll : public CellRoll {
         spec.bandwidth_mbit() > 0 ? spec.bandwidth_mbit() / figures_.link_efficiency : HUGE_VAL;
     const Move move(spec.vm().pages() * kPageBytes,
                     spec.mode() == wire::HYBRID ? api::hybrid : api::postcopy,
-                    spec.whole_handover_ms() * 1ms, figures_, now());
+                    spec.whole_handover_ms() * 1ms, figures_, now(),
+                    static_cast<double>(wire::data_blocks_of(wire::disks_of(spec)) * kPageBytes));
     const Index id = flight_of_[guest] = next_flight_++;
     flights_.emplace(id, Flight{guest, source.rack(), destination.rack(), links, most_mbit, move});
     wake(id, now());

@@ -78,6 +78,7 @@ export interface Host {
   migrations_in: number;
   migrations_out: number;
   unknown_domains?: { name: string; memory_mib: number }[];
+  pools?: { name: string; free_mib: number; trouble?: string }[];
   blocker?: string;
   reason?: string;
 }
@@ -104,6 +105,8 @@ export interface Vm {
     | "failed";
   memory_mib: number;
   vcpus: number;
+  disk_mib?: number;
+  pool?: string;
   enrolled?: boolean;
   migration?: string;
   reason?: string;
@@ -117,6 +120,7 @@ export interface Migration {
   bytes_per_s?: number;
   passes?: number;
   written_bytes_per_s?: number;
+  writes_slowed_s?: number;
   job?: string;
   vm_uid?: string;
   vm: string;

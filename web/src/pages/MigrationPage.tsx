@@ -207,6 +207,7 @@ export function MigrationPage({ id, now }: { id: string; now: number }) {
                   Passes: m.passes,
                   "Guest writes": rateOf(m.written_bytes_per_s) || "–",
                 }),
+                ...(!!m.writes_slowed_s && { "Disk writes slowed": timeOf(m.writes_slowed_s) }),
                 "Pages missing": pagesMissing(m),
                 "Blocked vCPUs": m.ended_at ? "–" : (m.blocked_vcpus ?? "unknown"),
                 Stall: stall(m),

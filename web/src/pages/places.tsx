@@ -83,6 +83,12 @@ export function HostPage({ id }: { id: string }) {
                     {mebibytes(host.used_mib)} <small>of {mebibytes(host.memory_mib)}</small>
                   </>
                 ),
+                ...Object.fromEntries(
+                  (host.pools ?? []).map((pool) => [
+                    `Pool ${pool.name}`,
+                    pool.trouble ?? `${mebibytes(pool.free_mib)} free`,
+                  ]),
+                ),
                 "Safe to reboot": polled.isOld ? "not known" : host.safe_to_reboot ? "yes" : "no",
                 "Patch level": host.patch_level ?? "–",
               }}
@@ -139,6 +145,9 @@ export function GuestPage({ id }: { id: string }) {
                 Host: <HostLink id={vm.host} />,
                 Memory: mebibytes(vm.memory_mib),
                 vCPUs: vm.vcpus,
+                ...(vm.pool !== undefined && {
+                  "Local disks": `${mebibytes(vm.disk_mib ?? 0)} in ${vm.pool}`,
+                }),
               }}
             />
           </Panel>

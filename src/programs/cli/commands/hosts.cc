@@ -33,6 +33,16 @@ bool is_safe_to_reboot(const Json& host) {
   return flag(host, "safe_to_reboot") && flag(host, "reachable");
 }
 
+std::string pools_text(const Json& host) {
+  std::string all;
+  for (const Json& pool : items(host, "pools")) {
+    const std::string trouble = text(pool, "trouble");
+    all += (all.empty() ? "" : "; ") + text(pool, "name") + ": " +
+           (trouble.empty() ? memory_text(pool, "free_mib") + " free" : trouble);
+  }
+  return all;
+}
+
 std::string unknown_domains_text(const Json& host) {
   Words domains;
   for (const Json& domain : items(host, "unknown_domains")) {
@@ -56,6 +66,7 @@ std::string host_details(const Json& host) {
       {"Guests", text(host, "vms")},
       {"Unknown domains", unknown_domains_text(host)},
       {"Memory", memory_text(host, "used_mib") + " used of " + memory_text(host)},
+      {"Pools", pools_text(host)},
       {"Migrations",
        fmt::format("{} in, {} out", number(host, "migrations_in"), number(host, "migrations_out"))},
       {"Hypervisor", text(host, "hypervisor")},

@@ -131,13 +131,13 @@ Exit print_inventory(Client& client, const Json& given) {
   boost::json::object inventory = given.as_object();
   inventory["hosts"] =
       list("/v1/hosts", {"id", "rack", "cell", "state", "memory_mib", "labels", "unknown_domains",
-                         "blocker", "hypervisor_kind", "namesakes"});
+                         "blocker", "hypervisor_kind", "namesakes", "pools"});
   if (auto kinds = hypervisors_of(client.api(), inventory["hosts"].get_array()); !kinds.empty()) {
     inventory["hypervisors"] = std::move(kinds);
   }
-  inventory["vms"] =
-      list("/v1/vms", {"id", "host", "state", "memory_mib", "priority", "anti_affinity", "labels",
-                       "host_selector", "unmovable", "machine", "foreign_qemu", "no_hybrid"});
+  inventory["vms"] = list("/v1/vms", {"id", "host", "state", "memory_mib", "priority",
+                                      "anti_affinity", "labels", "host_selector", "unmovable",
+                                      "machine", "foreign_qemu", "no_hybrid", "disk_mib", "pool"});
   const Json status = client.api().get("/v1/status");
   if (const auto* settings = field(status, "settings").if_object()) {
     inventory.insert(settings->begin(), settings->end());
