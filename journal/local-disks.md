@@ -1,6 +1,6 @@
 # Local disks: rounds of dirty blocks, and marks that say which copy is true
 
-**State: it works for model guests. Real VMs can't have local disks yet.** The figures under "The options" are those of a prototype in Python.
+**State: it works for model guests. [real-disks.md](real-disks.md) has what real VMs added.** The figures under "The options" are those of a prototype in Python.
 
 ## The problem
 A host with one local disk could not be emptied, and a root disk, a swap disk or a config drive is enough. We found no product that promises that a disk's copy resumes
@@ -84,7 +84,7 @@ The model has 6.0 million states with three faults. It and its 11 mutants take 4
 `./dev sim --disks` has passed 6,000 seeds, of which the suite runs 2,000. Eight runs on real agents made about 100 moves under some 180 random faults: resets, cuts, hung streams, crashes of one agent or both, aborts, killed waiting copies, and pools that failed or hung. The disk was read back after each move.
 Each run ended with a loss of power on both hosts, and the marks led to every saved write. Beside the previous release, an older leader moved a disk between newer agents, and no older agent sent or took one.
 
-## What real VMs still need
+## What real VMs needed
 - `ListDisks` in `ferry-qemu`, by dirty bitmaps on each disk's *file* node, also between the save and the freeze.
   - QEMU won't export the file under a qcow2. Merge its bitmap into a `null-co` node of exactly the file's size, and export that.
   - A growing qcow2 defeated that merge 200 times running. Limiting writes to 20 a second, just for the merge, brought it to at most 5 tries.
