@@ -100,7 +100,7 @@ class _Virsh:
         address = bed.tenants.new_address()
         xml = image.domain(bed.image, "stock", group.memory_mib, group.vcpus, address)
         if not postcopy:
-            xml = xml.replace("<devices>", f"<devices><emulator>{_odd_sized_qemu()}</emulator>")
+            xml = xml.replace("<devices>", f"<devices><emulator>{odd_sized_qemu()}</emulator>")
         (STORAGE / "stock.xml").write_text(xml)
         for host in bed.hosts.values():
             with host.on_its_network():
@@ -128,7 +128,7 @@ class _Virsh:
         return float(re.findall(rf"event {event} at (\S+)", (STORAGE / "events").read_text())[-1])
 
 
-def _odd_sized_qemu():
+def odd_sized_qemu():
     """Under TCG, QEMU 7.2's pre-copy corrupts a guest whose RAM is a multiple of 256 KiB. Any other
     size takes another path through its dirty log (journal/real-vms.md), and libvirt allows none."""
     (script := STORAGE / "qemu").write_text(_ADD_8_KIB)

@@ -8,6 +8,7 @@ from tests.lab.linux import image
 from tests.stock.enrolment import enrol, start
 from tests.stock.evacuation import evacuate, nest
 from tests.stock.install import install
+from tests.stock.local_disks import local_disks
 from tests.stock.rig import SUITES, Rig
 
 
@@ -32,6 +33,7 @@ _STEPS = {
     "enrol": enrol,
     "evacuate": evacuate,
     "nest": nest,
+    "disks": local_disks,
     "down": Rig.down,
 }
 
