@@ -131,6 +131,7 @@ Layout::Guest Survey::lay_out(const Vm& vm, Index host, Index job) {
   rejecters_.avoid(*jobs[job], vm, layout, guest);
   if (treatment.mode(request).value_or(model_.settings.default_mode) == wire::HYBRID) {
     guest.written_mbit = to_mbit(*vm.written_bytes_per_s);
+    guest.precopies = why_not_hybrid(*hosts[host]->report, spec).empty();
   }
   if (!why_unmovable(*hosts[host]->report, spec, treatment.mode(request)).empty() ||
       !why_over_limit(model_, vm).empty()) {

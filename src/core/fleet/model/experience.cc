@@ -86,6 +86,19 @@ Departures::Sum Departures::sum(const std::function<bool(const Host&)>& counts_d
   return all;
 }
 
+void Crossings::add(bool crosses, double bytes, double seconds) {
+  constexpr double kKept = 0.98;  // of the earlier moves' weight
+  Sum& sum = crosses ? between_ : inside_;
+  sum = {kKept * sum.moves + 1, kKept * sum.bytes + bytes, kKept * sum.seconds + seconds};
+}
+
+bool Crossings::are_slow() const {
+  constexpr double kMovesToTell = 8;
+  constexpr double kFarSlower = 3;
+  return std::min(inside_.moves, between_.moves) >= kMovesToTell &&
+         inside_.bytes / inside_.seconds >= kFarSlower * between_.bytes / between_.seconds;
+}
+
 void NarrowUplink::add(const Sample& sample) {
   if (std::exchange(window_.sampled_at, sample.at) != sample.at) {
     window_.length += sample.elapsed;

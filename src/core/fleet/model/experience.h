@@ -193,14 +193,34 @@ struct NarrowUplinks {
   NarrowUplink in;
 };
 
+// The rates of a cell's latest moves, inside racks and between them.
+class Crossings {
+ public:
+  void add(bool crosses, double bytes, double seconds);
+  // Whether a guest does better to wait for a few moves inside its rack than to leave it.
+  bool are_slow() const;
+
+ private:
+  struct Sum {
+    double moves = 0;
+    double bytes = 0;
+    double seconds = 0;
+  };
+  Sum inside_;
+  Sum between_;
+};
+
 struct CellWidths {
   LinkWidths from_racks{{.least = 2, .most = 256}};
   LinkWidths into_racks{{.least = 2, .most = 256}};
+  LinkWidths from_hosts{{.least = 1, .most = 4}};
+  LinkWidths into_hosts{{.least = 1, .most = 4}};
   std::optional<Time> sampled_at;
 };
 
 struct CellExperience {
   CellWidths widths;
+  Crossings crossings;
   std::map<std::string, NarrowUplinks> narrow_uplinks;  // by rack
   std::optional<Time> sampled_at;                       // for those
   Time window_began_at;

@@ -27,12 +27,15 @@ class LinkWidth {
     uint32_t moves = 0;
     double bytes = 0;
     double most_written = 0;  // the rate at which the busiest of their guests writes
+    double claimed = 0;       // the link's own rate; 0 = unknown
   };
 
-  explicit LinkWidth(Limits limits) : limits_(limits), moves_(limits.least) {}
+  LinkWidth(Limits limits, uint32_t moves) : limits_(limits), moves_(moves) {}
 
   void add(const Use& use, Duration elapsed, Time now);
   uint32_t moves() const { return moves_; }
+  // The same, less a trial that is under way. Nothing if the link has yet to show anything itself.
+  std::optional<uint32_t> proven() const;
 
  private:
   struct Reading {
@@ -59,6 +62,7 @@ class LinkWidth {
   Window window_;
   std::optional<Reading> last_;  // at this width
   std::optional<Trial> trial_;
+  bool has_shown_ = false;
   int setbacks_ = 0;  // in a row
   Time next_trial_at_;
 };
@@ -66,7 +70,7 @@ class LinkWidth {
 // The links of one kind in a cell, by name.
 class LinkWidths {
  public:
-  explicit LinkWidths(LinkWidth::Limits limits) : limits_(limits) {}
+  explicit LinkWidths(LinkWidth::Limits limits) : limits_(limits), usual_(limits.least) {}
 
   // For each move on the link, and then once end_sample().
   void add(const std::string& name, const LinkWidth::Use& use);
@@ -75,7 +79,10 @@ class LinkWidths {
   uint32_t moves(std::string_view name) const;
 
  private:
+  void find_usual();
+
   LinkWidth::Limits limits_;
+  uint32_t usual_;  // with which a link begins
   std::map<std::string, LinkWidth::Use> sample_;
   std::map<std::string, LinkWidth, std::less<>> links_;
 };

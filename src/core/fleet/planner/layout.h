@@ -97,6 +97,9 @@ struct Layout {
     double emptying_for_s = 0;    // as far as this leader has seen
     uint32_t cpus = 0;            // 0 = unknown
     uint32_t used_vcpus = 0;      // with what is on its way here
+    // How many pre-copies may share its link each way, though one would seem to fill it.
+    uint32_t width_out = 1;
+    uint32_t width_in = 1;
   };
 
   // A guest that a job has yet to move.
@@ -127,6 +130,7 @@ struct Layout {
     bool awaits_its_step = false;  // of its job's course (course.h)
     double written_mbit = 0;       // how fast it writes, if it will be pre-copied; 0 = unknown
     uint32_t vcpus = 0;
+    bool precopies = false;  // its move will be hybrid
 
     Risk risk_at(Index other) const {
       const auto found = std::ranges::find(tried, other, &std::pair<Index, Risk>::first);
@@ -157,7 +161,7 @@ struct Layout {
     double seconds_left = 0;
     bool may_stay = false;    // its guest has yet to start on the destination
     double written_mbit = 0;  // as for a Guest
-    double used_share = 1;  // of its source's link, if it has been seen to leave much of that idle
+    bool may_share = false;   // it is a pre-copy, and its guest is not known to be busy
     // It is getting somewhere and nothing holds it, so that others may be made to wait for it.
     bool takes_turns = false;
     bool is_committed = false;
@@ -199,8 +203,9 @@ struct Layout {
   std::vector<Flow> flows;  // oldest first
   std::vector<Straggler> stragglers;
   std::vector<Job> jobs;
-  double usual_mbit = 0;         // the most that this cell's moves reach; 0 = unknown
-  double unclaimed_mbit = 1000;  // taken for a link of unknown speed
+  double usual_mbit = 0;            // the most that this cell's moves reach; 0 = unknown
+  double unclaimed_mbit = 1000;     // taken for a link of unknown speed
+  bool crossings_are_slow = false;  // moves between racks, far more so than those inside one
   uint32_t max_in_flight = 0;
   std::vector<std::vector<bool>> selections;  // each says of every host whether it is selected
   std::vector<uint32_t> budgets;              // how many more guests of each group may move

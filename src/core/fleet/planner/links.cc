@@ -11,6 +11,12 @@ constexpr double kEasyWrites = 0.5;
 // So a busy guest's move may be slowed by a fifth, for the same reason that kFull has.
 constexpr double kMostCrowding = 1.25;
 
+// Until a roll has patched room, each guest that goes sooner is one more that moves twice. And a
+// canary's speed is judged by moves that have their links to themselves.
+bool may_hurry_to(const Layout::Host& host) {
+  return host.stage != Layout::Host::Stage::kWaiting && !host.is_canary;
+}
+
 }  // namespace
 
 double least_share(double written, double rate) {
@@ -20,17 +26,23 @@ double least_share(double written, double rate) {
 bool crowds_out(double demand, double least_share) { return demand * least_share > kMostCrowding; }
 
 Links::Crossing Links::Crossing::of(const Layout::Flow& flow) {
-  return {flow.source, flow.destination, flow.job, flow.written_mbit, flow.used_share};
+  return {flow.source, flow.destination, flow.job, flow.written_mbit, flow.may_share};
 }
 
 Links::Crossing Links::Crossing::of(const Layout::Guest& guest, Index destination) {
-  return {guest.host, destination, guest.job, guest.written_mbit};
+  return {guest.host, destination, guest.job, guest.written_mbit, guest.precopies};
 }
 
 void Links::Load::add(const Load& more) {
   used += more.used;
   demand += more.demand;
   least_share = std::max(least_share, more.least_share);
+  moves += more.moves;
+  may_be_shared &= more.may_be_shared;
+}
+
+bool Links::Load::has_room(uint32_t width) const {
+  return used < kFull || (may_be_shared && moves < width);
 }
 
 // A link's only move has all that there is.
@@ -54,10 +66,10 @@ Links::Loads Links::loads_of(const Crossing& crossing) const {
   const Pace pace = pace_of(layout_, crossing.source, crossing.destination, crossing.job);
   const double part = pace.is_slow() ? pace.mbit / pace.sound_mbit : 1;
 
-  const double out =
-      std::min(part * (from.link_mbit ? mbit / from.link_mbit : 1), crossing.used_share);
+  const double out = part * (from.link_mbit ? mbit / from.link_mbit : 1);
   const double in = to.link_mbit ? mbit / to.link_mbit : 1;
-  Loads loads{.source = {out, out, needed}, .destination = {in, in, needed}};
+  Loads loads{.source = {out, out, needed, 1, crossing.may_share},
+              .destination = {in, in, needed, 1, crossing.may_share}};
   if (from.rack == to.rack) return loads;
 
   const auto load_on = [&](const Layout::Rack& rack, double narrow_mbit) {
@@ -82,13 +94,20 @@ void Links::add(const Crossing& crossing) {
   has_writers_ |= crossing.written_mbit > 0;
 }
 
-bool Links::can_send(Index source) const { return hosts_[source].out.used < kFull; }
+bool Links::can_send(Index source, bool may_share) const {
+  return hosts_[source].out.has_room(may_share ? layout_.hosts[source].width_out : 1);
+}
 
 // The planner remembers a refusal for all sources of a rack, so this must not judge one of them.
 bool Links::can_carry(const Crossing& crossing) const {
   const Index from = layout_.hosts[crossing.source].rack;
   const Index to = layout_.hosts[crossing.destination].rack;
-  if (!can_send(crossing.source) || hosts_[crossing.destination].in.used >= kFull) return false;
+  const Layout::Host& destination = layout_.hosts[crossing.destination];
+  const bool may_share = crossing.may_share && may_hurry_to(destination);
+  const uint32_t width = may_share ? destination.width_in : 1;
+  if (!can_send(crossing.source, may_share) || !hosts_[crossing.destination].in.has_room(width)) {
+    return false;
+  }
   if (from != to && (racks_[from].out.used >= kFull || racks_[to].in.used >= kFull)) return false;
   return (!has_writers_ && crossing.written_mbit == 0) ||
          spares_writers_beyond_source(crossing, loads_of(crossing));

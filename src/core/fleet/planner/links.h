@@ -20,7 +20,7 @@ class Links {
     Index destination;
     Index job;
     double written_mbit = 0;  // these two as in a Layout::Flow
-    double used_share = 1;
+    bool may_share = false;
 
     static Crossing of(const Layout::Flow& flow);
     static Crossing of(const Layout::Guest& guest, Index destination);
@@ -30,7 +30,8 @@ class Links {
 
   void add(const Crossing& crossing);
 
-  bool can_send(Index source) const;
+  bool can_send(Index source, bool may_share) const;
+  bool receives(Index host) const { return hosts_[host].in.moves > 0; }
   // Whether each link has room, and no busy guest would be crowded out beyond the source's.
   bool can_carry(const Crossing& crossing) const;
   // Whether no busy guest would be crowded out on any link, be it this one or another.
@@ -44,7 +45,10 @@ class Links {
     double used = 0;
     double demand = 0;  // 0 if its speed is unknown
     double least_share = 0;
+    uint32_t moves = 0;
+    bool may_be_shared = true;  // as all of those allow
 
+    bool has_room(uint32_t width) const;
     void add(const Load& more);
     bool spares_writers(const Load& more) const;
   };

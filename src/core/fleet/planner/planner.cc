@@ -210,6 +210,7 @@ class Planner {
 
   void start_guests(bool parked) {
     refusals_.clear();
+    prepares_ahead_ = parked;
     std::priority_queue<decltype(urgency(0, false))> sources;
     for (Index host = 0; host < queues_.size(); ++host) {
       if (!queues_[host].empty()) sources.push(urgency(host, parked));
@@ -286,7 +287,9 @@ class Planner {
       return Wait::kJobCeiling;
     }
     if (!below(host_flows_[guest.host].out, job.max_per_host)) return Wait::kHostCeiling;
-    if (!job.fill && !guest.tests_its_host && !links.can_send(guest.host)) return Wait::kSourceLink;
+    if (!job.fill && !guest.tests_its_host && !links.can_send(guest.host, guest.precopies)) {
+      return Wait::kSourceLink;
+    }
 
     // Room and links only shrink within a pass, so once a guest is refused, every guest like it is
     // too. What a source has had of its paths holds only for that source.
@@ -298,7 +301,8 @@ class Planner {
         !source.paths.empty() || source.sent_mbit > 0 || has_cut_path(guest.host);
     const std::tuple likes(rack_of(guest.host), is_particular ? guest.host : kNone, guest.job,
                            guest.pages, guest.label, guest.unfit_kinds, guest.selection,
-                           guest.seats, std::ilogb(1 + guest.written_mbit));
+                           guest.seats, std::ilogb(1 + guest.written_mbit), guest.precopies,
+                           links.can_send(guest.host, /*may_share=*/false));
     const auto known = ordinary ? refusals_.find(likes) : refusals_.end();
     const Found found = known != refusals_.end() ? known->second : search(guest, links);
     if (found.sound != kNone) return found.sound;
@@ -369,7 +373,8 @@ class Planner {
   auto cost(const Guest& guest, Index host, int halvings) const {
     // With `fill` no link is looked at, so spreading the load must come before all else.
     const uint32_t crowd = fills(guest.job) ? host_flows_[host].in : 0;
-    const bool follows_own = host_flows_[host].in == 1 && feeder_[host] == guest.host;
+    const bool follows_own = host_flows_[host].in == 1 && feeder_[host] == guest.host &&
+                             (prepares_ahead_ || !guest.precopies || !running_.receives(host));
     const uint32_t rivals = follows_own ? 0 : host_flows_[host].in;
     // Small guests would otherwise cut the empty hosts into pieces that no large guest fits.
     const uint64_t gap = layout_.jobs[guest.job].is_short_of_room ? room_.free_pages(host) : 0;
@@ -417,6 +422,12 @@ class Planner {
            layout_.is_last_resort(guest.job, host);
   }
 
+  // Such a move would also take the room that another rack needs to keep its own guests.
+  bool is_slow_crossing(const Guest& guest, Index host) const {
+    return layout_.crossings_are_slow && guest.precopies && layout_.jobs[guest.job].rolling &&
+           rack_of(host) != rack_of(guest.host);
+  }
+
   // A guest waits for a link to the right kind of host rather than take a free link to a worse
   // kind: one that would move it again, or whose room others need.
   Found search(const Guest& guest, const Links& links) const {
@@ -429,7 +440,7 @@ class Planner {
     for (const Index index : destinations_) {
       if (index == guest.host || !room_.fits(guest, index)) continue;
       const Layout::Host& host = layout_.hosts[index];
-      const int kind_at_best = 2 * (host.stage == Layout::Host::Stage::kWaiting);
+      const int kind_at_best = 4 * (host.stage == Layout::Host::Stage::kWaiting);
       if (kind_at_best > best_kind) break;
       // Most hosts would lose even at full speed, so their pace need not be worked out.
       if (kind_at_best == best_kind && best != kNone && cost(guest, index, 0) >= best_cost)
@@ -475,8 +486,9 @@ class Planner {
       const bool is_grey = pace.is_grey() && guest.destination == kNone;
       // One that fails again and again must not keep the guest from the hosts that are in doubt.
       const int doubt = std::max(doubt_of(guest, index), pace.is_hopeless() ? kMostMildDoubt : 0);
-      const int kind = 8 * doubt + 4 * is_grey + kind_at_best +
-                       (harm != Room::Harm::kHarmless || takes_scarce_kind(guest, host));
+      const int kind = 16 * doubt + 8 * is_grey + kind_at_best +
+                       2 * (harm != Room::Harm::kHarmless || takes_scarce_kind(guest, host)) +
+                       is_slow_crossing(guest, index);
       if (kind < best_kind) {
         best_kind = kind;
         best = kNone;
@@ -530,10 +542,11 @@ class Planner {
   std::vector<Index> destinations_;
   std::vector<Index> emptied_;  // hosts that have no guest left to start, and will open again
   std::set<std::vector<Index>> restrictions_;  // the unfit kinds of the guests in those queues
-  std::map<
-      std::tuple<Index, Index, Index, uint64_t, Label, std::vector<Index>, Index, wire::Seats, int>,
-      Found>
+  std::map<std::tuple<Index, Index, Index, uint64_t, Label, std::vector<Index>, Index, wire::Seats,
+                      int, bool, bool>,
+           Found>
       refusals_;
+  bool prepares_ahead_ = false;
   Index last_to_wait_ = kNone;  // a source
   Moves moves_;
 };

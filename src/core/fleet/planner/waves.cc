@@ -19,6 +19,9 @@ using Reach = Packing::Reach;
 constexpr int kMaxMisfits = 16;
 // A smaller roll is unlikely to have a slow host among its last few.
 constexpr uint32_t kHostsWorthScouting = 50;
+constexpr uint64_t kRoomForEachScouted = 16;  // pages in hand, for each that scouts may take early
+// A host that will take this many times longer than the others begins before them.
+constexpr double kMuchLonger = 3;
 
 uint32_t divide_up(uint32_t a, uint32_t b) { return (a + b - 1) / b; }
 
@@ -38,6 +41,7 @@ class WavePlanner {
   Wave plan() && {
     survey();
     if (!candidates_.empty() || !under_way_) {
+      find_usual_time();
       if (gathers_room()) packing_.prefer_holes();
       place_those_emptying();
       const std::vector<Index> all = candidates_;
@@ -46,7 +50,7 @@ class WavePlanner {
         candidates_ = all;
         choose(Reach::kNarrowing);
       }
-      if (is_time_to_scout()) {
+      if (is_time_to_scout(all)) {
         for (const Index host : all) scout(host);
       }
     }
@@ -88,6 +92,7 @@ class WavePlanner {
       ++rack_begun_[host.rack];
       done_ += host.stage == Stage::kSettled;
       down_ += host.stage == Stage::kDown;
+      rack_down_[host.rack] += host.stage == Stage::kDown;
       under_way_ |= host.stage == Stage::kDown;
       // A silent or blocked host doesn't hold up the others.
       if (host.stage != Stage::kEmptying || !host.steady || host.blocked) continue;
@@ -173,9 +178,29 @@ class WavePlanner {
     return divide_up(job.max_hosts_down, racks_) * (is_hurrying() ? 2 : 1);
   }
 
+  // By its best rate so far; 0 if it has shown none.
+  double seconds_to_empty(Index index) const {
+    const double mbit = layout_.hosts[index].best_mbit;
+    return mbit > 0 ? Pace{.mbit = mbit}.seconds(load_[index]) : 0;
+  }
+
+  void find_usual_time() {
+    if (!layout_.jobs[job_].may_widen()) return;
+    std::vector<double> times;
+    for (const Index host : candidates_) {
+      if (const double seconds = seconds_to_empty(host); seconds > 0) times.push_back(seconds);
+    }
+    if (times.empty()) return;
+    const auto middle = times.begin() + std::ssize(times) / 2;
+    std::ranges::nth_element(times, middle);
+    usual_s_ = *middle;
+  }
+
   // How long the host will take to empty, if that is a reason to begin it early; otherwise 0.
   // Until the last two waves, a heavy host waits, since light ones add more to the patched room.
   double head_start(Index index) const {
+    const double own_s = seconds_to_empty(index);
+    if (usual_s_ > 0 && own_s > kMuchLonger * usual_s_) return own_s;
     const Layout::Host& host = layout_.hosts[index];
     const double usual_mbit = layout_.mbit_of(host);
     const bool is_slow = host.best_mbit > 0 && host.best_mbit * kGrey <= usual_mbit;
@@ -184,17 +209,37 @@ class WavePlanner {
     return Pace{.mbit = is_slow ? host.best_mbit : usual_mbit}.seconds(load_[index]);
   }
 
-  bool is_time_to_scout() const {
-    return under_way_ && !layout_.jobs[job_].fill && hosts_ >= kHostsWorthScouting &&
-           is_half_done() && 4 * (hosts_ - begun_) <= hosts_;
+  bool is_time_to_scout(const std::vector<Index>& waiting) const {
+    if (!under_way_ || layout_.jobs[job_].fill || hosts_ < kHostsWorthScouting) return false;
+    return (is_half_done() && 4 * (hosts_ - begun_) <= hosts_) || is_cheap_to_scout(waiting);
+  }
+
+  // Each scout leaves its room behind on a host that waits, where no wave can use it.
+  bool is_cheap_to_scout(const std::vector<Index>& waiting) const {
+    if (!layout_.jobs[job_].may_widen() || layout_.jobs[job_].is_short_of_room) return false;
+    uint64_t pages = 0;
+    for (const Index host : waiting) {
+      if (!is_unmeasured(host)) continue;
+      pages += std::ranges::min(guests_[host], {}, &Layout::Guest::pages)->pages;
+    }
+    uint64_t in_hand = 0;
+    for (const Layout::Host& host : layout_.hosts) {
+      if (host.job == job_ && host.stage != Stage::kWaiting) in_hand += host.free_pages;
+    }
+    return pages * kRoomForEachScouted <= in_hand;
+  }
+
+  bool is_unmeasured(Index index) const {
+    const Layout::Host& host = layout_.hosts[index];
+    return !host.has_sent && host.best_mbit == 0 && load_[index] > 0;
   }
 
   // Nothing shows that a host is slow until it sends. Its smallest guest must move anyway, and
   // fills a gap that the hosts being emptied don't need.
   void scout(Index index) {
     const Layout::Host& host = layout_.hosts[index];
-    if (host.has_sent || host.best_mbit > 0 || host.put_off || host.would_be_canary ||
-        load_[index] == 0 || contains(wave_.begin, index)) {
+    if (!is_unmeasured(index) || host.put_off || host.would_be_canary ||
+        contains(wave_.begin, index)) {
       return;
     }
     const Layout::Guest& guest = *std::ranges::min(
@@ -227,6 +272,15 @@ class WavePlanner {
                       load_[host]);
   }
 
+  // Where moves between racks are slow, a host that needs them keeps its room closed for far
+  // longer. So it waits, if its own rack is about to have more.
+  bool awaits_room_in_its_rack(Index host) const {
+    const Index rack = layout_.hosts[host].rack;
+    return layout_.crossings_are_slow && layout_.jobs[job_].may_widen() && !gathers_room() &&
+           begun_ >= first_wave() && rack_emptying_[rack] + rack_down_[rack] > 0 &&
+           load_[host] > packing_.patched_room(rack);
+  }
+
   // Only a host that nothing else can get under way is emptied as far as `utmost`.
   void choose(Reach utmost) {
     const Layout::Job& job = layout_.jobs[job_];
@@ -251,7 +305,8 @@ class WavePlanner {
       const bool onto_unpatched = begun_ < first_wave() || !under_way_ || gathers_room();
       std::erase_if(candidates_, [&](Index host) {
         const bool crowded = !below(rack_sending_[layout_.hosts[host].rack], per_rack);
-        return packing_.is_needed(host) || (load_[host] > 0 && crowded && under_way_) ||
+        return packing_.is_needed(host) || awaits_room_in_its_rack(host) ||
+               (load_[host] > 0 && crowded && under_way_) ||
                !below(rack_emptying_[layout_.hosts[host].rack], job.max_hosts_down_per_rack) ||
                (!onto_unpatched && load_[host] > packing_.patched_room());
       });
@@ -293,6 +348,7 @@ class WavePlanner {
   std::vector<uint32_t> rack_sending_;
   std::vector<uint32_t> rack_emptying_;
   std::vector<uint32_t> rack_begun_;
+  std::vector<uint32_t> rack_down_ = std::vector<uint32_t>(layout_.racks.size());
   std::vector<Index> candidates_;
   std::vector<Index> emptying_;
   mutable std::map<Index, bool> stays_empty_;
@@ -302,6 +358,7 @@ class WavePlanner {
   uint32_t down_ = 0;
   uint32_t done_ = 0;
   uint32_t long_senders_ = 0;  // see most_emptying()
+  double usual_s_ = 0;         // in which a waiting host will be emptied; 0 = unknown
   bool under_way_ = false;     // something is happening that will change what fits
   Wave wave_;
 };

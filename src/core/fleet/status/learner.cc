@@ -403,6 +403,10 @@ void Learner::note_arrival(const Migration& migration) {
     migration.source->experience.value_.departures.add(
         *migration.destination, figures.bytes_total(),
         to_seconds(model_.now() - *migration.released_at));
+    if (figures.copying_s() > 0 && figures.bytes_sent() > 0) {
+      cell_.crossings.add(migration.source->rack() != migration.destination->rack(),
+                          figures.bytes_sent(), figures.copying_s());
+    }
   }
   HostExperience& host = migration.destination->experience.value_;
   host.failed_arrivals.clear();
