@@ -22,3 +22,39 @@ One that fails is repeated after 5 s, and then ever more rarely. A guest that wr
 **What it costs.** A full uplink has four calm pre-copies instead of two or three during each trial, and until those end.
 
 **A wrong first version** began each trial from the number of moves that were under way. After a failed trial those were still that trial's, so each failure doubled them, and a full uplink had twelve. Its first test found that.
+
+## Hosts' links, slow crossings and slow hosts
+**What each idle link waited for,** by the records of [the second table](where-the-time-goes.md#the-second-table-after-wider-rolls-and-batched-writes):
+
+- In `real-bytes`, 11 to 16 hosts sent to 13 to 19, nearly all with one move each. A lone move had a median of 1,500 Mbit/s, and a tenth had under 810, where plain TCP had 2,340. So links waited for the slower end of a pair.
+- **Its limit of 27 hosts leaves out the receivers.** An emptying host keeps 10.5 GiB free on average, and a patched one that is being filled 8, so 285 GiB allow about 15 of each.
+  With every link at plain TCP's rate and no fault, the model below takes 237 s. More senders would only queue for the same destinations, so the goal of 210 s needs guests to move twice, or quicker links.
+- In `full-count`, 39% of the moves crossed racks, and took 85% of the time in copying. A guest took any free link rather than wait for its own rack's, and so took the room that another rack's guests needed. Those then had to cross too.
+  A host's room stayed closed for 13 s instead of 3, and that room sets how wide the next wave is.
+
+**The method.** [A model](experiments/large-rolls.patch) runs the real leader under fake time, with shared links and rates fitted to those records. It has no faults, no later passes and no limit of CPU, and `full-count` has two fifths of one cell.
+With neither kind of trial it gives 560 s for `real-bytes`, where machines took 587. Its `full-count` takes 183 s with a tail of 58%, where they took 247 and 50%. Each figure below is of seeds 1 and 2, which is too few for small gains.
+
+| `real-bytes`, if each move is what is slow | s | tail | moves for each guest | aborted |
+| --- | --- | --- | --- | --- |
+| no trials | 563, 558 | 15% | 1.19 | 1.1% |
+| trials of uplinks and of hosts' links | 404, 353 | 20% | 1.22 | 0.1% |
+| **and slow hosts early, and no sharing onto unpatched hosts** | 414, 372 | 11% | 1.19 | 0.1% |
+| slow hosts early alone, with the wrong first version of the trials: without, with | 333, 358; 376, 315 | 13%; 7% | 1.22 | 0.1% |
+
+If theft slows all of a host's moves together instead, one seed took 604 s against 720, with that first version. On sound, stated links it took 237 s either way, as no trial begins there.
+
+| `full-count` | s | tail | moves for each guest |
+| --- | --- | --- | --- |
+| no trials | 158, 208 | 58% | 1.12 |
+| trials of uplinks | 118, 128 | 18% | 1.11 |
+| with hosts' links and inherited widths (first version) | 138, 114 | 40% | 1.10 |
+| and a guest waits for a link in its rack (first version) | 104, 144 | 48% | 1.10 |
+| **all, and a host waits for room in its rack** | 84, 85 | 36% | 1.09 |
+
+- **Nearly all of the last gain is the host's wait.** Hosts' trials gain nothing here, and fill the uplinks with more moves. The model had slow crossings declared from the start, where a leader first needs eight moves of each kind.
+- **Slow hosts early** shortens the tail, but showed no gain in time.
+- **Sharing in the first wave** was quicker, but then every guest of that wave has left before a patched host is back, and moves twice. So it is left out.
+- **The tail's goal of 15% is missed** in `full-count`. We infer that the slow rack's own moves make what is left.
+- **What it costs.** A busy guest whose rate of writing is not yet known may begin beside three others. No further move joins them once that is known. Its lost time has not been measured.
+- **The main job is not changed.** Its links are stated and full, and its 16 hosts are no large roll.
