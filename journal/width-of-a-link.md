@@ -58,3 +58,6 @@ If theft slows all of a host's moves together instead, one seed took 604 s again
 - **The tail's goal of 15% is missed** in `full-count`. We infer that the slow rack's own moves make what is left.
 - **What it costs.** A busy guest whose rate of writing is not yet known may begin beside three others. No further move joins them once that is known. Its lost time has not been measured.
 - **The main job is not changed.** Its links are stated and full, and its 16 hosts are no large roll.
+
+**On real processes,** a host with a link of 200 Mbit/s was emptied of twelve guests onto three hosts that had been slowed to 70, and the leader crashed on the way. It took 21 s with the trials of hosts' links, and 40 s without.
+But a guest lost 25 ms on average instead of 14, and the worst 155 ms instead of 27. That is one run each, side by side on a busy machine, and the cause was not traced. More runs must settle it.
