@@ -167,6 +167,7 @@ struct Layout {
     bool is_committed = false;
     double started_at = 0;
     Precedence precedence = Precedence::kGoes;  // as the last plan said
+    uint64_t pages = 0;                         // of its guest; 0 = unknown
   };
 
   // A ceiling of 0 is none.
