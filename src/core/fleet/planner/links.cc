@@ -91,6 +91,7 @@ void Links::add(const Crossing& crossing) {
   hosts_[crossing.destination].in.add(loads.destination);
   racks_[layout_.hosts[crossing.source].rack].out.add(loads.way_out);
   racks_[layout_.hosts[crossing.destination].rack].in.add(loads.way_in);
+  pairs_.emplace(crossing.source, crossing.destination);
   has_writers_ |= crossing.written_mbit > 0;
 }
 
@@ -98,12 +99,17 @@ bool Links::can_send(Index source, bool may_share) const {
   return hosts_[source].out.has_room(may_share ? layout_.hosts[source].width_out : 1);
 }
 
-// The planner remembers a refusal for all sources of a rack, so this must not judge one of them.
+// The planner remembers a refusal for all idle sources of a rack, so this must not judge one of
+// them.
+//
+// Two moves between the same hosts meet the same bottleneck, wherever it is. The second would add
+// no speed, and each guest's stop would queue behind the other's pages.
 bool Links::can_carry(const Crossing& crossing) const {
   const Index from = layout_.hosts[crossing.source].rack;
   const Index to = layout_.hosts[crossing.destination].rack;
   const Layout::Host& destination = layout_.hosts[crossing.destination];
-  const bool may_share = crossing.may_share && may_hurry_to(destination);
+  const bool may_share = crossing.may_share && may_hurry_to(destination) &&
+                         !pairs_.contains({crossing.source, crossing.destination});
   const uint32_t width = may_share ? destination.width_in : 1;
   if (!can_send(crossing.source, may_share) || !hosts_[crossing.destination].in.has_room(width)) {
     return false;

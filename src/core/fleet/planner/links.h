@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "core/fleet/planner/pace.h"
@@ -31,6 +33,7 @@ class Links {
   void add(const Crossing& crossing);
 
   bool can_send(Index source, bool may_share) const;
+  bool sends(Index host) const { return hosts_[host].out.moves > 0; }
   bool receives(Index host) const { return hosts_[host].in.moves > 0; }
   // Whether each link has room, and no busy guest would be crowded out beyond the source's.
   bool can_carry(const Crossing& crossing) const;
@@ -69,6 +72,7 @@ class Links {
   const Layout& layout_;
   std::vector<Link> hosts_;
   std::vector<Link> racks_;
+  std::set<std::pair<Index, Index>> pairs_;  // each flow's source and destination
   bool has_writers_ = false;
 };
 

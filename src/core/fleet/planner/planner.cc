@@ -292,17 +292,17 @@ class Planner {
     }
 
     // Room and links only shrink within a pass, so once a guest is refused, every guest like it is
-    // too. What a source has had of its paths holds only for that source.
+    // too. What a source has had of its paths, or has on them now, holds only for that source.
     const Layout::Host& source = layout_.hosts[guest.host];
     const bool ordinary = guest.destination == kNone && guest.barred.empty() &&
                           !guest.keeps_spread && !guest.avoids_canaries && guest.tried.empty() &&
                           !source.open;
-    const bool is_particular =
-        !source.paths.empty() || source.sent_mbit > 0 || has_cut_path(guest.host);
+    const bool is_particular = !source.paths.empty() || source.sent_mbit > 0 ||
+                               has_cut_path(guest.host) ||
+                               (guest.precopies && !job.fill && links.sends(guest.host));
     const std::tuple likes(rack_of(guest.host), is_particular ? guest.host : kNone, guest.job,
                            guest.pages, guest.label, guest.unfit_kinds, guest.selection,
-                           guest.seats, std::ilogb(1 + guest.written_mbit), guest.precopies,
-                           links.can_send(guest.host, /*may_share=*/false));
+                           guest.seats, std::ilogb(1 + guest.written_mbit), guest.precopies);
     const auto known = ordinary ? refusals_.find(likes) : refusals_.end();
     const Found found = known != refusals_.end() ? known->second : search(guest, links);
     if (found.sound != kNone) return found.sound;
@@ -543,7 +543,7 @@ class Planner {
   std::vector<Index> emptied_;  // hosts that have no guest left to start, and will open again
   std::set<std::vector<Index>> restrictions_;  // the unfit kinds of the guests in those queues
   std::map<std::tuple<Index, Index, Index, uint64_t, Label, std::vector<Index>, Index, wire::Seats,
-                      int, bool, bool>,
+                      int, bool>,
            Found>
       refusals_;
   bool prepares_ahead_ = false;

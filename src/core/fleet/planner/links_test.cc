@@ -1,0 +1,99 @@
+// Which moves of a large hybrid roll share a host's link (journal/width-of-a-link.md).
+#include <gmock/gmock.h>
+
+#include "base/units.h"
+#include "core/fleet/planner/planner.h"
+
+namespace ferry::fleet {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr uint64_t kPagesInAGib = kGiB / kPageBytes;
+
+// One rack, whose hosts have links of 1,000 Mbit/s.
+class RollsLinks : public ::testing::Test {
+ protected:
+  RollsLinks() {
+    layout.racks.resize(1);
+    layout.jobs.push_back(
+        {.rolling = true, .precopies = true, .is_in_full_swing = true, .patch_s = 5});
+  }
+
+  Index add_source(uint32_t width = 1) {
+    layout.hosts.push_back({.link_mbit = 1000,
+                            .open = false,
+                            .job = 0,
+                            .stage = Layout::Host::Stage::kEmptying,
+                            .width_out = width});
+    return layout.hosts.size() - 1;
+  }
+  Index add_destination(uint32_t width = 1) {
+    layout.hosts.push_back(
+        {.free_pages = 16 * kPagesInAGib, .link_mbit = 1000, .job = 0, .width_in = width});
+    return layout.hosts.size() - 1;
+  }
+  Layout::Guest& add_guest(Index host, uint64_t pages = kPagesInAGib) {
+    layout.guests.push_back({.host = host, .pages = pages, .precopies = true});
+    return layout.guests.back();
+  }
+  Layout::Flow& add_flow(Index source, Index destination) {
+    layout.flows.push_back(
+        {.source = source, .destination = destination, .job = 0, .may_share = true});
+    return layout.flows.back();
+  }
+
+  using Pair = std::pair<Index, Index>;
+  std::vector<Pair> starts(bool parked = false) const {
+    std::vector<Pair> pairs;
+    const Moves moves = plan_moves(layout);
+    for (const Moves::Start& start : moves.starts) {
+      if (start.parked != parked) continue;
+      pairs.emplace_back(layout.guests[start.guest].host, start.destination);
+    }
+    return pairs;
+  }
+
+  Layout layout;
+};
+
+TEST_F(RollsLinks, ASecondMoveGoesOnlyToAnotherDestination) {
+  const Index source = add_source(/*width=*/2);
+  add_flow(source, add_destination(/*width=*/2));
+  add_guest(source);
+  EXPECT_THAT(starts(), IsEmpty());
+  const Index other = add_destination();
+  EXPECT_THAT(starts(), ElementsAre(Pair(source, other)));
+}
+
+TEST_F(RollsLinks, ThatRefusalHoldsForNoOtherSource) {
+  const Index source = add_source(/*width=*/2);
+  const Index other = add_source();
+  const Index destination = add_destination(/*width=*/2);
+  add_flow(source, destination);
+  add_guest(source).priority = 1;  // so it is refused first
+  add_guest(other);
+  EXPECT_THAT(starts(), ElementsAre(Pair(other, destination)));
+}
+
+TEST_F(RollsLinks, APreparedMoveAwaitsTheOneBetweenItsOwnHosts) {
+  const Index source = add_source(/*width=*/2);
+  const Index destination = add_destination(/*width=*/2);
+  add_flow(source, destination);
+  add_flow(source, destination).stage = Layout::Flow::Stage::kParked;
+  add_flow(source, add_destination()).stage = Layout::Flow::Stage::kParked;
+  EXPECT_THAT(plan_moves(layout).releases, ElementsAre(Index{2}));
+}
+
+TEST_F(RollsLinks, CappedMovesStillShareTheirHosts) {
+  layout.jobs[0].bandwidth_mbit = 100;
+  const Index source = add_source();
+  const Index destination = add_destination();
+  add_flow(source, destination);
+  add_guest(source);
+  EXPECT_THAT(starts(), ElementsAre(Pair(source, destination)));
+}
+
+}  // namespace
+}  // namespace ferry::fleet
