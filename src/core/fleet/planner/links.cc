@@ -68,8 +68,9 @@ Links::Loads Links::loads_of(const Crossing& crossing) const {
 
   const double out = part * (from.link_mbit ? mbit / from.link_mbit : 1);
   const double in = to.link_mbit ? mbit / to.link_mbit : 1;
-  Loads loads{.source = {out, out, needed, 1, crossing.may_share},
-              .destination = {in, in, needed, 1, crossing.may_share}};
+  const bool may_be_shared = crossing.may_share && !to.is_canary;
+  Loads loads{.source = {out, out, needed, 1, may_be_shared},
+              .destination = {in, in, needed, 1, may_be_shared}};
   if (from.rack == to.rack) return loads;
 
   const auto load_on = [&](const Layout::Rack& rack, double narrow_mbit) {

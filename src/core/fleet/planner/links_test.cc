@@ -86,6 +86,16 @@ TEST_F(RollsLinks, APreparedMoveAwaitsTheOneBetweenItsOwnHosts) {
   EXPECT_THAT(plan_moves(layout).releases, ElementsAre(Index{2}));
 }
 
+TEST_F(RollsLinks, NoneJoinsAMoveToACanary) {
+  const Index source = add_source(/*width=*/2);
+  const Index canary = add_destination();
+  layout.hosts[canary].is_canary = true;
+  add_flow(source, canary);
+  add_guest(source);
+  add_destination();
+  EXPECT_THAT(starts(), IsEmpty());
+}
+
 TEST_F(RollsLinks, CappedMovesStillShareTheirHosts) {
   layout.jobs[0].bandwidth_mbit = 100;
   const Index source = add_source();
