@@ -1,5 +1,9 @@
 #include "core/fleet/planner/links.h"
 
+#include <cmath>
+
+#include "base/units.h"
+
 namespace ferry::fleet {
 namespace {
 
@@ -10,6 +14,9 @@ constexpr double kFull = 0.9;
 constexpr double kEasyWrites = 0.5;
 // So a busy guest's move may be slowed by a fifth, for the same reason that kFull has.
 constexpr double kMostCrowding = 1.25;
+// Enough to start a guest on its destination, and to reserve its memory on a sound host.
+constexpr double kSecondsToPrepare = 2;
+constexpr double kSecondsToPrepareGib = 1;
 
 // Until a roll has patched room, each guest that goes sooner is one more that moves twice. And a
 // canary's speed is judged by moves that have their links to themselves.
@@ -26,11 +33,13 @@ double least_share(double written, double rate) {
 bool crowds_out(double demand, double least_share) { return demand * least_share > kMostCrowding; }
 
 Links::Crossing Links::Crossing::of(const Layout::Flow& flow) {
-  return {flow.source, flow.destination, flow.job, flow.written_mbit, flow.may_share};
+  return {flow.source,    flow.destination, flow.job,         flow.written_mbit,
+          flow.may_share, flow.pages,       flow.seconds_left};
 }
 
 Links::Crossing Links::Crossing::of(const Layout::Guest& guest, Index destination) {
-  return {guest.host, destination, guest.job, guest.written_mbit, guest.precopies};
+  return {guest.host,      destination, guest.job,   guest.written_mbit,
+          guest.precopies, guest.pages, std::nullopt};
 }
 
 void Links::Load::add(const Load& more) {
@@ -39,6 +48,7 @@ void Links::Load::add(const Load& more) {
   least_share = std::max(least_share, more.least_share);
   moves += more.moves;
   may_be_shared &= more.may_be_shared;
+  busy_s = std::max(busy_s, more.busy_s);
 }
 
 bool Links::Load::has_room(uint32_t width) const {
@@ -69,8 +79,11 @@ Links::Loads Links::loads_of(const Crossing& crossing) const {
   const double out = part * (from.link_mbit ? mbit / from.link_mbit : 1);
   const double in = to.link_mbit ? mbit / to.link_mbit : 1;
   const bool may_be_shared = crossing.may_share && !to.is_canary;
-  Loads loads{.source = {out, out, needed, 1, may_be_shared},
-              .destination = {in, in, needed, 1, may_be_shared}};
+  // Only the first pass is counted, and a busy guest's later ones may take as long again.
+  const double busy_s =
+      crossing.may_share ? crossing.seconds_left.value_or(pace.seconds(crossing.pages)) : HUGE_VAL;
+  Loads loads{.source = {out, out, needed, 1, may_be_shared, busy_s},
+              .destination = {in, in, needed, 1, may_be_shared, busy_s}};
   if (from.rack == to.rack) return loads;
 
   const auto load_on = [&](const Layout::Rack& rack, double narrow_mbit) {
@@ -118,6 +131,22 @@ bool Links::can_carry(const Crossing& crossing) const {
   if (from != to && (racks_[from].out.used >= kFull || racks_[to].in.used >= kFull)) return false;
   return (!has_writers_ && crossing.written_mbit == 0) ||
          spares_writers_beyond_source(crossing, loads_of(crossing));
+}
+
+bool Links::would_wait_long(const Layout::Guest& guest) const {
+  return outlasts_preparation(hosts_[guest.host].out, guest);
+}
+
+bool Links::would_wait_long(const Layout::Guest& guest, Index destination) const {
+  return outlasts_preparation(hosts_[destination].in, guest);
+}
+
+// A prepared move holds room, and is tied to its destination. In a wide roll, other hosts keep
+// opening meanwhile, and room is what lets the next host begin.
+bool Links::outlasts_preparation(const Load& load, const Layout::Guest& guest) const {
+  const double gib = static_cast<double>(guest.pages) * kPageBytes / kGiB;
+  return guest.precopies && layout_.jobs[guest.job].may_widen() &&
+         load.busy_s > kSecondsToPrepare + kSecondsToPrepareGib * gib;
 }
 
 bool Links::spares_writers(const Crossing& crossing) const {

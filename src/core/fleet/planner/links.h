@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -21,8 +22,10 @@ class Links {
     Index source;
     Index destination;
     Index job;
-    double written_mbit = 0;  // these two as in a Layout::Flow
+    double written_mbit = 0;  // these as in a Layout::Flow
     bool may_share = false;
+    uint64_t pages = 0;
+    std::optional<double> seconds_left;  // none for a move that is only being planned
 
     static Crossing of(const Layout::Flow& flow);
     static Crossing of(const Layout::Guest& guest, Index destination);
@@ -39,6 +42,10 @@ class Links {
   bool can_carry(const Crossing& crossing) const;
   // Whether no busy guest would be crowded out on any link, be it this one or another.
   bool spares_writers(const Crossing& crossing) const;
+  // Whether it is too early to prepare the guest's move, behind those that leave its host or behind
+  // those that reach that destination.
+  bool would_wait_long(const Layout::Guest& guest) const;
+  bool would_wait_long(const Layout::Guest& guest, Index destination) const;
 
  private:
   // One direction of a link. For example, an uplink of 1,200 Mbit/s has two moves between links of
@@ -50,6 +57,7 @@ class Links {
     double least_share = 0;
     uint32_t moves = 0;
     bool may_be_shared = true;  // as all of those allow
+    double busy_s = 0;          // until the last of them ends
 
     bool has_room(uint32_t width) const;
     void add(const Load& more);
@@ -66,6 +74,7 @@ class Links {
     Load way_in;
   };
 
+  bool outlasts_preparation(const Load& load, const Layout::Guest& guest) const;
   Loads loads_of(const Crossing& crossing) const;
   bool spares_writers_beyond_source(const Crossing& crossing, const Loads& more) const;
 

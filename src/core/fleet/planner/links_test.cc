@@ -105,5 +105,40 @@ TEST_F(RollsLinks, CappedMovesStillShareTheirHosts) {
   EXPECT_THAT(starts(), ElementsAre(Pair(source, destination)));
 }
 
+TEST_F(RollsLinks, AMoveIsPreparedOnlyAsThoseOfItsSourceNearTheirEnd) {
+  const Index source = add_source();
+  add_guest(source);
+  Layout::Flow& ahead = add_flow(source, add_destination());
+  add_destination();
+  ahead.seconds_left = 60;
+  EXPECT_THAT(starts(/*parked=*/true), IsEmpty());
+  ahead.seconds_left = 2;
+  EXPECT_EQ(starts(/*parked=*/true).size(), 1U);
+}
+
+TEST_F(RollsLinks, NoneIsTiedToADestinationThatMayBeBusyForLong) {
+  const Index source = add_source();
+  const Index destination = add_destination();
+  add_guest(source);
+  Layout::Flow& ahead = add_flow(add_source(), destination);
+  ahead.seconds_left = 60;
+  EXPECT_THAT(starts(/*parked=*/true), IsEmpty());
+  ahead.seconds_left = 2;
+  EXPECT_THAT(starts(/*parked=*/true), ElementsAre(Pair(source, destination)));
+  ahead.may_share = false;  // its guest is busy, so more passes follow
+  EXPECT_THAT(starts(/*parked=*/true), IsEmpty());
+}
+
+TEST_F(RollsLinks, ALargeGuestIsPreparedSoonerAndSoIsAnyOutsideAWideRoll) {
+  const Index source = add_source();
+  add_flow(source, add_destination()).seconds_left = 9;
+  Layout::Guest& guest = add_guest(source, 8 * kPagesInAGib);
+  EXPECT_EQ(starts(/*parked=*/true).size(), 1U);
+  guest.pages = kPagesInAGib;
+  EXPECT_THAT(starts(/*parked=*/true), IsEmpty());
+  layout.jobs[0].is_in_full_swing = false;
+  EXPECT_EQ(starts(/*parked=*/true).size(), 1U);
+}
+
 }  // namespace
 }  // namespace ferry::fleet

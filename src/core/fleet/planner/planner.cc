@@ -230,7 +230,9 @@ class Planner {
     std::vector<Index>& queue = queues_[source];
     for (auto entry = queue.begin(); entry != queue.end(); ++entry) {
       const Guest& guest = layout_.guests[*entry];
-      if (parked && (fills(guest.job) || guest.tests_its_host)) continue;
+      if (parked && (fills(guest.job) || guest.tests_its_host || running_.would_wait_long(guest))) {
+        continue;
+      }
       Links& links = parked ? parked_ : running_;
       const Choice choice = choose(guest, links);
       if (const Wait* wait = std::get_if<Wait>(&choice)) {
@@ -350,6 +352,7 @@ class Planner {
   }
 
   bool has_slot(const Guest& guest, Index host, const Links& links) const {
+    if (&links == &parked_ && running_.would_wait_long(guest, host)) return false;
     const Layout::Job& job = layout_.jobs[guest.job];
     const Index from = rack_of(guest.host);
     const Index to = rack_of(host);
