@@ -249,6 +249,8 @@ void add_experience(const Model& model, const Migration& migration, Layout::Flow
                                                  : *(*migration.vm)->written_bytes_per_s);
   }
   flow.may_share = may_share(migration);
+  // A copy of local disks takes as long as it takes, however little memory follows.
+  if (!migration.spec.vm().has_disks()) flow.pages = migration.spec.vm().pages();
   const Job* job = model.job_of(migration);
   // Local disks come first, and may take hours. Their copy heeds no turns, and nobody waits for it.
   const bool copies_memory = wire::moves_disks(migration.spec) ? progress.pages_sent > 0

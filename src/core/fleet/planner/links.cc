@@ -17,6 +17,10 @@ constexpr double kMostCrowding = 1.25;
 // Enough to start a guest on its destination, and to reserve its memory on a sound host.
 constexpr double kSecondsToPrepare = 2;
 constexpr double kSecondsToPrepareGib = 1;
+// A move holds its links from its leader's order until its leader has heard of its end. That takes
+// some tenths of a second, so one whose copy is this brief leaves them idle for most of its time.
+constexpr double kBriefCopyS = 0.15;
+constexpr uint32_t kMostBriefMoves = 4;
 
 // Until a roll has patched room, each guest that goes sooner is one more that moves twice. And a
 // canary's speed is judged by moves that have their links to themselves.
@@ -38,8 +42,11 @@ Links::Crossing Links::Crossing::of(const Layout::Flow& flow) {
 }
 
 Links::Crossing Links::Crossing::of(const Layout::Guest& guest, Index destination) {
-  return {guest.host,      destination, guest.job,   guest.written_mbit,
-          guest.precopies, guest.pages, std::nullopt};
+  const bool has_disks =
+      std::ranges::any_of(guest.seats, [](const wire::Seat& seat) { return seat.disk_mib > 0; });
+  return {guest.host,         destination,     guest.job,
+          guest.written_mbit, guest.precopies, has_disks ? 0 : guest.pages,
+          std::nullopt};
 }
 
 void Links::Load::add(const Load& more) {
@@ -49,9 +56,11 @@ void Links::Load::add(const Load& more) {
   moves += more.moves;
   may_be_shared &= more.may_be_shared;
   busy_s = std::max(busy_s, more.busy_s);
+  are_brief &= more.are_brief;
 }
 
-bool Links::Load::has_room(uint32_t width) const {
+bool Links::Load::has_room(uint32_t width, bool is_brief) const {
+  if (is_brief && are_brief) width = std::max(width, kMostBriefMoves);
   return used < kFull || (may_be_shared && moves < width);
 }
 
@@ -63,6 +72,14 @@ bool Links::Load::spares_writers(const Load& more) const {
 
 Links::Links(const Layout& layout)
     : layout_(layout), hosts_(layout.hosts.size()), racks_(layout.racks.size()) {}
+
+bool Links::is_brief(const Crossing& crossing) const {
+  const Layout::Host& to = layout_.hosts[crossing.destination];
+  return crossing.job != kNone && layout_.jobs[crossing.job].may_widen() && crossing.pages > 0 &&
+         may_hurry_to(to) && !to.is_soaking && to.rack == layout_.hosts[crossing.source].rack &&
+         pace_of(layout_, crossing.source, crossing.destination, crossing.job)
+                 .seconds(crossing.pages) < kBriefCopyS;
+}
 
 Links::Loads Links::loads_of(const Crossing& crossing) const {
   const Layout::Host& from = layout_.hosts[crossing.source];
@@ -82,8 +99,9 @@ Links::Loads Links::loads_of(const Crossing& crossing) const {
   // Only the first pass is counted, and a busy guest's later ones may take as long again.
   const double busy_s =
       crossing.may_share ? crossing.seconds_left.value_or(pace.seconds(crossing.pages)) : HUGE_VAL;
-  Loads loads{.source = {out, out, needed, 1, may_be_shared, busy_s},
-              .destination = {in, in, needed, 1, may_be_shared, busy_s}};
+  const bool brief = is_brief(crossing);
+  Loads loads{.source = {out, out, needed, 1, may_be_shared, busy_s, brief},
+              .destination = {in, in, needed, 1, may_be_shared, busy_s, brief}};
   if (from.rack == to.rack) return loads;
 
   const auto load_on = [&](const Layout::Rack& rack, double narrow_mbit) {
@@ -110,7 +128,8 @@ void Links::add(const Crossing& crossing) {
 }
 
 bool Links::can_send(Index source, bool may_share) const {
-  return hosts_[source].out.has_room(may_share ? layout_.hosts[source].width_out : 1);
+  return hosts_[source].out.has_room(may_share ? layout_.hosts[source].width_out : 1,
+                                     /*is_brief=*/may_share);
 }
 
 // The planner remembers a refusal for all idle sources of a rack, so this must not judge one of
@@ -124,8 +143,12 @@ bool Links::can_carry(const Crossing& crossing) const {
   const Layout::Host& destination = layout_.hosts[crossing.destination];
   const bool may_share = crossing.may_share && may_hurry_to(destination) &&
                          !pairs_.contains({crossing.source, crossing.destination});
-  const uint32_t width = may_share ? destination.width_in : 1;
-  if (!can_send(crossing.source, may_share) || !hosts_[crossing.destination].in.has_room(width)) {
+  const bool brief = may_share && is_brief(crossing);
+  const auto has_room = [&](const Load& load, uint32_t width) {
+    return load.has_room(may_share ? width : 1, brief);
+  };
+  if (!has_room(hosts_[crossing.source].out, layout_.hosts[crossing.source].width_out) ||
+      !has_room(hosts_[crossing.destination].in, destination.width_in)) {
     return false;
   }
   if (from != to && (racks_[from].out.used >= kFull || racks_[to].in.used >= kFull)) return false;

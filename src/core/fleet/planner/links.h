@@ -35,6 +35,7 @@ class Links {
 
   void add(const Crossing& crossing);
 
+  // Whether its link has room for some move. can_carry() judges a particular one.
   bool can_send(Index source, bool may_share) const;
   bool sends(Index host) const { return hosts_[host].out.moves > 0; }
   bool receives(Index host) const { return hosts_[host].in.moves > 0; }
@@ -58,8 +59,10 @@ class Links {
     uint32_t moves = 0;
     bool may_be_shared = true;  // as all of those allow
     double busy_s = 0;          // until the last of them ends
+    bool are_brief = true;      // all of them; see is_brief()
 
-    bool has_room(uint32_t width) const;
+    // With `is_brief`, for one more such move.
+    bool has_room(uint32_t width, bool is_brief) const;
     void add(const Load& more);
     bool spares_writers(const Load& more) const;
   };
@@ -74,6 +77,7 @@ class Links {
     Load way_in;
   };
 
+  bool is_brief(const Crossing& crossing) const;
   bool outlasts_preparation(const Load& load, const Layout::Guest& guest) const;
   Loads loads_of(const Crossing& crossing) const;
   bool spares_writers_beyond_source(const Crossing& crossing, const Loads& more) const;

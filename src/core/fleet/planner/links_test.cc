@@ -1,6 +1,8 @@
 // Which moves of a large hybrid roll share a host's link (journal/width-of-a-link.md).
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "base/units.h"
 #include "core/fleet/planner/planner.h"
 
@@ -138,6 +140,45 @@ TEST_F(RollsLinks, ALargeGuestIsPreparedSoonerAndSoIsAnyOutsideAWideRoll) {
   EXPECT_THAT(starts(/*parked=*/true), IsEmpty());
   layout.jobs[0].is_in_full_swing = false;
   EXPECT_EQ(starts(/*parked=*/true).size(), 1U);
+}
+
+// One host has six guests, whose copies would take 67 ms each.
+class BriefMoves : public RollsLinks {
+ protected:
+  BriefMoves() {
+    const Index source = add_source();
+    for (int count = 0; count < 6; ++count) {
+      add_guest(source, 8 * kMiB / kPageBytes);
+      add_destination();
+    }
+  }
+};
+
+TEST_F(BriefMoves, FourGoAtOnceEachToAnotherHostAndTheRestArePrepared) {
+  const std::vector<Pair> pairs = starts();
+  EXPECT_EQ(pairs.size(), 4U);
+  EXPECT_EQ(std::set<Pair>(pairs.begin(), pairs.end()).size(), 4U);
+  EXPECT_EQ(starts(/*parked=*/true).size(), 2U);
+}
+
+TEST_F(BriefMoves, NoneJoinsALongerOne) {
+  layout.guests[0].pages = kPagesInAGib;
+  EXPECT_EQ(starts().size(), 1U);
+}
+
+TEST_F(BriefMoves, TheyReachHostsThatSoakOneAtATime) {
+  for (Layout::Host& host : layout.hosts) host.is_soaking = host.open;
+  EXPECT_EQ(starts().size(), 1U);
+}
+
+TEST_F(BriefMoves, TheyGoOneAtATimeUntilThePatchIsProven) {
+  layout.jobs[0].is_in_full_swing = false;
+  EXPECT_EQ(starts().size(), 1U);
+}
+
+TEST_F(BriefMoves, TheJobsCeilingStillHolds) {
+  layout.jobs[0].max_per_host = 2;
+  EXPECT_EQ(plan_moves(layout).starts.size(), 2U);
 }
 
 }  // namespace
