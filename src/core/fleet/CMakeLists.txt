@@ -65,6 +65,7 @@ ferry_test(fleet_test
   timing/spread_test.cc timing/timing_test.cc
   jobs/domains_test.cc
   planner/groups_and_vcpus_test.cc
+  planner/last_racks_test.cc
   jobs/approvals_test.cc
   cell_test.cc
   LINKS ferry_fleet_testing)

@@ -22,6 +22,8 @@ constexpr uint32_t kHostsWorthScouting = 50;
 constexpr uint64_t kRoomForEachScouted = 16;  // pages in hand, for each that scouts may take early
 // A host that will take this many times longer than the others begins before them.
 constexpr double kMuchLonger = 3;
+// Times the room that all waiting hosts need. No rack then goes short if another takes its room.
+constexpr uint64_t kPlentyOfRoom = 2;
 
 uint32_t divide_up(uint32_t a, uint32_t b) { return (a + b - 1) / b; }
 
@@ -85,11 +87,14 @@ class WavePlanner {
       ++hosts_;
       rack_in_job[host.rack] = true;
       if (host.stage == Stage::kWaiting) {
+        waiting_load_ += load_[index];
+        rack_waiting_load_[host.rack] += load_[index];
         if (host.steady && !host.blocked && !receiving[index]) candidates_.push_back(index);
         continue;
       }
       ++begun_;
       ++rack_begun_[host.rack];
+      if (host.stage != Stage::kSettled) expect_room_of(host);
       done_ += host.stage == Stage::kSettled;
       down_ += host.stage == Stage::kDown;
       rack_down_[host.rack] += host.stage == Stage::kDown;
@@ -103,6 +108,10 @@ class WavePlanner {
       if (!guests_[index].empty() || sending[index]) ++rack_sending_[host.rack];
     }
     racks_ = std::max<uint32_t>(1, std::ranges::count(rack_in_job, true));
+  }
+
+  void expect_room_of(const Layout::Host& host) {
+    if (!host.kept_closed) rack_coming_room_[host.rack] += host.free_pages + host.used_pages;
   }
 
   bool is_room_kept_for_canary() const {
@@ -278,7 +287,13 @@ class WavePlanner {
     const Index rack = layout_.hosts[host].rack;
     return layout_.crossings_are_slow && layout_.jobs[job_].may_widen() && !gathers_room() &&
            begun_ >= first_wave() && rack_emptying_[rack] + rack_down_[rack] > 0 &&
-           load_[host] > packing_.patched_room(rack);
+           load_[host] > packing_.patched_room(rack) && !would_end_alone(rack);
+  }
+
+  // Whether the rack needs more than one further wave, while the roll has room to end in one.
+  bool would_end_alone(Index rack) const {
+    return packing_.patched_room() >= kPlentyOfRoom * waiting_load_ &&
+           rack_waiting_load_[rack] > packing_.patched_room(rack) + rack_coming_room_[rack];
   }
 
   // Only a host that nothing else can get under way is emptied as far as `utmost`.
@@ -334,6 +349,9 @@ class WavePlanner {
     ++rack_emptying_[rack];
     ++begun_;
     ++rack_begun_[rack];
+    waiting_load_ -= load_[host];
+    rack_waiting_load_[rack] -= load_[host];
+    expect_room_of(layout_.hosts[host]);
     stock_.begin(layout_.hosts[host]);
     if (load_[host] > 0) ++rack_sending_[rack];
     under_way_ = true;
@@ -349,6 +367,9 @@ class WavePlanner {
   std::vector<uint32_t> rack_emptying_;
   std::vector<uint32_t> rack_begun_;
   std::vector<uint32_t> rack_down_ = std::vector<uint32_t>(layout_.racks.size());
+  std::vector<uint64_t> rack_waiting_load_ = std::vector<uint64_t>(layout_.racks.size());
+  std::vector<uint64_t> rack_coming_room_ = std::vector<uint64_t>(layout_.racks.size());
+  uint64_t waiting_load_ = 0;
   std::vector<Index> candidates_;
   std::vector<Index> emptying_;
   mutable std::map<Index, bool> stays_empty_;
