@@ -61,3 +61,29 @@ If theft slows all of a host's moves together instead, one seed took 604 s again
 
 **On real processes,** a host with a link of 200 Mbit/s was emptied of twelve guests onto three hosts that had been slowed to 70, and the leader crashed on the way. It took 21 s with the trials of hosts' links, and 40 s without.
 But a guest lost 25 ms on average instead of 14, and the worst 155 ms instead of 27. That is one run each, side by side on a busy machine, and the cause was not traced. More runs must settle it.
+
+## After the third table
+These follow from [its records](where-the-time-goes.md#the-third-table-after-trials-of-links-and-a-transport-that-is-steered-by-loss). None has been built or run, and **each gain is not yet measured.**
+
+| change | why | hoped for |
+| --- | --- | --- |
+| A trial adds only moves to other hosts | A second move to the same one [cost stall](lost-time-on-shared-links.md) and gave 1.06 times the rate, so it also made the trial fail | up to 75 s in `real-bytes` |
+| A wide roll prepares a move only just ahead of its turn | Prepared moves held a tenth of all room, and one waited for 178 s behind a slow guest | 15 to 45 s there |
+| Four brief moves share a link | A move copied for 0.05 s, and held its links for 0.54 | up to 13 s in `full-count` |
+| A rack that lags uses others' room at the end | The last hosts waited for an eighth wave, with 256 GiB free elsewhere | 3 s or more there, all of it tail |
+
+Brief moves help only where a guest is copied in 0.15 s, which is 450 MiB at 25 Gbit/s. The weekend has few such guests or none. They also share links, so their lost time must be watched.
+
+**A fault found by reading.** A move to a canary began only on free links, but a later move could join it on its source's. None may now.
+
+| not built | why |
+| --- | --- |
+| Give a waiting prepared move another destination | Each would be an aborted move. One that is prepared late should seldom wait. |
+| Send a large guest to a host that was a quick source | It predicts nothing. Hosts whose last four moves had under half of the median rate later received at 1.18 times their sources' usual rate. |
+| Let the source start each prepared move after the last | It would hand guests over with no fresh word from the leader, so a hold would take longer to bite. |
+| Send orders before the store has their records | That rule keeps the promises through an election. |
+| Three hosts of each rack in the first wave | It costs 0.05 moves for each guest. |
+| Hold only the cell whose racks were cut off | A safeguard: every cell has the same patch. The first 12 s were the power probe's. The rest of the 25 was for hosts that fell silent in their patch or just after it, which is how bad firmware looks. |
+| Go on while another cell elects a leader | A safeguard too, since that cell's hosts may be unwell meanwhile. |
+
+So `full-count` should stay above its goal of 99 s, at about 110, and `real-bytes` above its 314. Its slowest source took 355 s by itself, and nothing here makes that one quicker.
