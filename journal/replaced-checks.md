@@ -688,3 +688,7 @@ The unit tests' model of a host no longer says "safe to reboot" while its census
 
 ## A source's second pre-copy
 `Writers.ASourceWhoseMoveLeavesItsLinkHalfIdleStartsAnother` set a flow's share of its link, which is gone. It now sets the source's width, and also demands that a post-copy or a busy guest starts no second move. This has not yet had its independent check.
+
+## A QEMU that outlives its `ferry-qemu`
+`test_qemu_is_confined_and_ends_with_its_guest` demanded that a frozen QEMU at rest die with its `ferry-qemu`. That was [the bug](bugs/libvirt-crash-of-ferry-qemu-kills-its-vm.md).
+It now demands the same in a handover, where promise 1 needs it, and of a QEMU that had been untied before. This has not had its independent check.

@@ -31,13 +31,14 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
-## Partly fixed (14)
+## Partly fixed (15)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [cells-shared-guest-is-listed-twice](cells-shared-guest-is-listed-twice.md) | a guest was listed twice for good after one end of its move had changed cells |
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
+| [libvirt-crash-of-ferry-qemu-kills-its-vm](libvirt-crash-of-ferry-qemu-kills-its-vm.md) | any end of `ferry-qemu` killed a VM that Ferry had started or moved |
 | [libvirt-running-domain-is-not-taken](libvirt-running-domain-is-not-taken.md) | domains that libvirt moves could not be enrolled |
 | [libvirt-storage-blip-kills-a-vm-that-goes-back](libvirt-storage-blip-kills-a-vm-that-goes-back.md) | a second of failed reads in a handover ended the source's QEMU, or a disk |
 | [passes-unreadable-page](passes-unreadable-page.md) | one unreadable page stopped a move for ever, and the network was blamed |

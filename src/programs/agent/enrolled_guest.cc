@@ -1,8 +1,13 @@
 // What differs for a domain that was enrolled as it ran. Its QEMU does not end with its process, so
 // the guest lives for as long as that QEMU does, and a process that has ended is replaced. If
 // QEMU has ended unseen, one last process asks libvirt why.
+//
+// A QEMU that Ferry started outlives its process too, while that says so (qemu/started/survival.h).
+#include <csignal>
+
 #include "programs/agent/guest.h"
 #include "programs/agent/guest_folder.h"
+#include "programs/qemu/links/survivor.h"
 #include "wire/census.h"
 
 namespace ferry::agent {
@@ -18,6 +23,20 @@ bool has_ended_unseen(const std::filesystem::path& folder, const memory::Control
          read_plain_file(folder / "output").empty();
 }
 
+pid_t survivor_in(const std::filesystem::path& folder) {
+  const auto noted =
+      qemu::parse_survivor<qemu::Survivor>(read_plain_file(folder / qemu::kSurvivorFile));
+  return noted && noted->lives() ? static_cast<pid_t>(noted->pid) : 0;
+}
+
+// Null for a VM whose QEMU has ended with its process.
+Result<ImageFolder::Memory> open_memory(const ImageFolder& images,
+                                        const std::filesystem::path& folder,
+                                        const wire::VmSpec& spec) {
+  if (survivor_in(folder) != 0) return images.open_running(folder.filename(), spec);
+  return images.open_foreign(folder.filename(), spec);
+}
+
 }  // namespace
 
 Result<std::shared_ptr<Guest>> Guest::find_enrolled(Machine& machine,
@@ -25,11 +44,11 @@ Result<std::shared_ptr<Guest>> Guest::find_enrolled(Machine& machine,
   const wire::Report saved = read_identity(folder);
   if (saved.guests().empty() || !saved.guests(0).spec().has_machine()) return nullptr;
   const wire::GuestReport& identity = saved.guests(0);
-  auto memory = machine.images().open_foreign(folder.filename(), identity.spec());
+  auto memory = open_memory(machine.images(), folder, identity.spec());
   if (!memory) return fail(memory.error());
   if (!*memory) return nullptr;
-  if ((*memory)->image().foreign()->is_gone() &&
-      !has_ended_unseen(folder, (*memory)->control_block())) {
+  const auto* ram = (*memory)->image().foreign();
+  if (ram != nullptr && ram->is_gone() && !has_ended_unseen(folder, (*memory)->control_block())) {
     return nullptr;
   }
   auto guest = std::make_shared<Guest>(machine, identity.spec(), Generation(identity.generation()),
@@ -53,7 +72,7 @@ bool Guest::is_enrolled_as_it_runs() const {
 
 void Guest::on_process_end() {
   if (stage() == Stage::kFound && !memory_ && spec().has_machine()) {
-    auto memory = machine_.images().open_foreign(folder_.filename(), spec());
+    auto memory = open_memory(machine_.images(), folder_, spec());
     if (!memory) {
       return runtime_.host.after(kDelayAfterFailedRevival,
                                  [self = shared_from_this()] { self->on_process_end(); });
@@ -68,7 +87,8 @@ void Guest::on_process_end() {
 }
 
 bool Guest::outlives_its_process() const {
-  if (!is_ours() || truncated_ || foreign_ram() == nullptr || is_released(folder_)) return false;
+  if (!is_ours() || truncated_ || memory_ == nullptr || is_released(folder_)) return false;
+  if (foreign_ram() == nullptr) return surviving_qemu() != 0;
   return !foreign_ram()->is_gone() ||
          (!has_had_last_process_ && !delete_by() && !tombstone().id().empty() &&
           !tombstone().shut_down() && has_ended_unseen(folder_, *block_));
@@ -78,11 +98,27 @@ void Guest::revive_after(Duration delay) {
   runtime_.host.after(delay, [this, self = shared_from_this()] {
     if (!outlives_its_process()) return on_process_end();
     revived_at_ = net::now();
-    has_had_last_process_ = foreign_ram()->is_gone();
-    set_workload(wire::running_domain_workload(false));  // its notes have the rest
+    const memory::ForeignRam* ram = foreign_ram();
+    has_had_last_process_ = ram != nullptr && ram->is_gone();
+    // Its notes have the rest.
+    set_workload(ram != nullptr ? wire::running_domain_workload(false)
+                                : std::string(qemu::kSurvivorsWorkload));
     if (!launch()) return revive_after(kDelayAfterFailedRevival);
     attach();
   });
+}
+
+pid_t Guest::surviving_qemu() const { return spec().has_machine() ? survivor_in(folder_) : 0; }
+
+bool Guest::takes_over_a_qemu() const { return workload() == qemu::kSurvivorsWorkload; }
+
+void Guest::kill_surviving_qemu() {
+  const pid_t pid = surviving_qemu();
+  if (pid == 0) return;
+  std::vector<Process> killed;
+  if (auto found = Process::find(pid); found && *found) killed.push_back(std::move(**found));
+  machine_.await_ends(std::move(killed));
+  ::kill(pid, SIGKILL);
 }
 
 bool Guest::has_lost_foreign_ram() const {

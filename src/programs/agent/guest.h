@@ -21,7 +21,7 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   static Result<std::shared_ptr<Guest>> find(Machine& machine, const LiveGuest& live);
   // The same for a guest whose process is gone. Null unless it was moving, and has left its image.
   static std::shared_ptr<Guest> find_image(Machine& machine, const std::filesystem::path& folder);
-  // Or, unless its QEMU is gone too, a domain that was enrolled as it ran. It gets a new process.
+  // Or a real VM whose QEMU has outlived that process. It gets a new one.
   static Result<std::shared_ptr<Guest>> find_enrolled(Machine& machine,
                                                       const std::filesystem::path& folder);
   static wire::Outcome read_tombstone(const std::filesystem::path& folder);
@@ -98,6 +98,9 @@ class Guest final : public host::Guest, public std::enable_shared_from_this<Gues
   bool outlives_its_process() const;
   void revive_after(Duration delay);
   void kill_foreign_qemu();
+  pid_t surviving_qemu() const;  // zero unless Ferry started it, and it needs no process
+  bool takes_over_a_qemu() const;
+  void kill_surviving_qemu();
   // A destination needs that RAM, and its QEMU has ended.
   bool has_lost_foreign_ram() const;
 

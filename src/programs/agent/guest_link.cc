@@ -53,6 +53,16 @@ void GuestLink::open(Fd socket) {
   reply_later(work());
 }
 
+void GuestLink::promise_replacement() {
+  const MutexLock lock(mutex_);
+  promises_replacement_ = true;
+}
+
+void GuestLink::replace_process(std::shared_ptr<const Process> process) {
+  const MutexLock lock(mutex_);
+  process_ = std::move(process);
+}
+
 void GuestLink::close() {
   const MutexLock lock(mutex_);
   closed_ = true;
@@ -162,6 +172,7 @@ void GuestLink::note_sources_date(const wire::LaneMessage& message) {
 }
 
 Result<> GuestLink::send(wire::GuestCommand& command) {
+  if (command.has_query()) command.mutable_query()->set_replaces_process(promises_replacement_);
   if (command.has_load() && clock_lead_)
     command.mutable_load()->set_clock_lead_ns(clock_lead_->count());
   Fd file;

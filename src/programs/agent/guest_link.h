@@ -27,6 +27,9 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   void ask_for_userfault(std::function<void(Fd)> on_answer);
   // Starts with the connection on which Attach was answered, if it was.
   void open(Fd socket);
+  // Has each Query tell the process that another would follow it.
+  void promise_replacement();
+  void replace_process(std::shared_ptr<const Process> process);
   // Hangs up, and never reconnects. The control block is released once nobody holds the link.
   void close();
 
@@ -60,7 +63,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
 
   Runtime& runtime_;
   const std::filesystem::path socket_path_;
-  const std::shared_ptr<const Process> process_;
+  std::shared_ptr<const Process> process_ FERRY_GUARDED_BY(mutex_);
   const std::shared_ptr<const memory::ControlBlock> block_;
   host::RecordWatcher records_{block_->inbound(), block_->outbound()};
   Mutex mutex_;
@@ -69,6 +72,7 @@ class GuestLink : public std::enable_shared_from_this<GuestLink> {
   std::optional<Duration> clock_lead_ FERRY_GUARDED_BY(mutex_);
   std::function<void(Fd)> on_userfault_ FERRY_GUARDED_BY(mutex_);
   bool closed_ FERRY_GUARDED_BY(mutex_) = false;
+  bool promises_replacement_ FERRY_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace ferry::agent

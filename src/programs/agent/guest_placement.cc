@@ -8,7 +8,7 @@
 namespace ferry::agent {
 
 Result<> Guest::place() {
-  if (!spec().has_machine() || is_enrolled_as_it_runs()) return {};
+  if (!spec().has_machine() || is_enrolled_as_it_runs() || takes_over_a_qemu()) return {};
   const std::filesystem::path& root = runtime_.options.kernel_root;
   const memory::Image& image = memory_->image();
   Result<> done = memory::bind_regions(image.bytes({0, image.pages()}), seating().regions, root);

@@ -71,6 +71,20 @@ Result<ImageFolder::Memory> ImageFolder::open(const fs::path& name) const {
   return opened;
 }
 
+Result<ImageFolder::Memory> ImageFolder::open_running(const fs::path& name,
+                                                      const wire::VmSpec& spec) const {
+  const fs::path folder = find(name);
+  Fd image(::open((folder / memory::Image::kFileName).c_str(), O_RDWR | O_CLOEXEC));
+  const Fd control(
+      ::open((folder / memory::ControlBlock::kFileName).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!image || !control) return fail_with_errno("can't open " + folder.string());
+  Result<memory::PageLog> page_log = memory::PageLog::create(spec.pages());
+  if (!page_log) return fail(page_log.error());
+  page_log->set_dirty({0, spec.pages()});
+  return memory::GuestMemory::adopt(spec, std::move(image),
+                                    Fd(::fcntl(page_log->fd(), F_DUPFD_CLOEXEC, 0)), control.get());
+}
+
 std::shared_ptr<memory::GuestMemory> ImageFolder::share(Memory memory, Charge charge) {
   return {memory.release(), [this, charge](memory::GuestMemory* unused) mutable {
             runtime_.upkeep.post([unused, charge = std::move(charge)] { delete unused; });

@@ -35,6 +35,8 @@ class ImageFolder {
   // A failure means that the image is of no use to any move, and it is then freed. A lack of
   // descriptors or memory proves no such thing, so that ends the agent, and the next tries again.
   Result<Memory> open(const std::filesystem::path& name) const;
+  // For a VM whose QEMU has outlived its process. Every page is dirty.
+  Result<Memory> open_running(const std::filesystem::path& name, const wire::VmSpec& spec) const;
   Result<Memory> open_foreign(const std::filesystem::path& name, const wire::VmSpec& spec) const {
     return memory::GuestMemory::open_foreign(find(name), spec);
   }

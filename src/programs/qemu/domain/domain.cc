@@ -387,6 +387,11 @@ wire::LocalDisks Domain::local_files() const {
   return needs_.disks();
 }
 
+bool Domain::is_settled() const {
+  const MutexLock lock(mutex_);
+  return ours_ && !may_owe_definition_;
+}
+
 void Domain::tell_needs(wire::GuestStatus& status) const {
   const MutexLock lock(mutex_);
   status.MergeFrom(needs_);
@@ -423,8 +428,8 @@ void Domain::watch() {
       may_owe_definition_ = !undefined_.empty() || owes_autostart_ || may_lack_disks_ || aside_;
     }
     changed_.notify_all();
-    const bool is_settled = answer_ && !disk_watch_.has_doubts() && !awaited_ && !is_locked;
-    changed_.wait_for(lock, is_settled ? kIntervalWhenFit : kIntervalWhenUnfit, [this] {
+    const bool is_calm = answer_ && !disk_watch_.has_doubts() && !awaited_ && !is_locked;
+    changed_.wait_for(lock, is_calm ? kIntervalWhenFit : kIntervalWhenUnfit, [this] {
       mutex_.assert_held();
       return answered_ != asked_;
     });

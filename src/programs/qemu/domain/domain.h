@@ -102,6 +102,8 @@ class Domain {
   bool is_absent() const;
   // Why the VM could not move when the thread last looked, or nothing. Thread-safe.
   std::string obstacles() const;
+  // It is ours, and libvirt has all of it, so nothing would end with this process. Thread-safe.
+  bool is_settled() const;
   // Adds what it needed of a host when the thread last looked. Thread-safe.
   void tell_needs(wire::GuestStatus& status) const;
   const HostSettings& host() const { return host_; }

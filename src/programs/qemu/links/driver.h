@@ -53,14 +53,18 @@ class Driver {
   virtual wire::GuestStatus status() const = 0;
   virtual int userfaultfd() const = 0;
   void note_answer() { answered_at_ = now(); }
+  // Whether the agent would start another process if this one ended.
+  void set_replaceable(bool is_so) { is_replaceable_ = is_so; }
 
  protected:
   // An agent asks about once a second. QEMU refuses hot-plugging and libvirt's own migration while
   // its dirty log runs, so that must not go on for nobody.
   bool is_without_agent() const { return now() > answered_at_.load() + 10s; }
+  bool is_replaceable() const { return is_replaceable_; }
 
  private:
   std::atomic<Time> answered_at_ = now();
+  std::atomic<bool> is_replaceable_ = false;
 };
 
 }  // namespace ferry::qemu

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "base/clock.h"
 #include "base/units.h"
 
 namespace ferry::qemu {
@@ -134,6 +135,20 @@ void Qmp::without_libvirt(const std::function<void()>& calls) {
   if (holds) std::ignore = call("query-status");
   calls();
   if (holds) hold_(false);
+}
+
+// QEMU answers in order, and its refusal quotes a command that it does not have.
+Result<> Qmp::skip_old_answers() {
+  const std::string word = "ferry-" + std::to_string(now().time_since_epoch().count());
+  if (!send_text(fd(), R"({"execute":")" + word + "\"}\n", -1)) {
+    return fail_with_errno("can't write to QEMU's monitor");
+  }
+  while (true) {
+    while (const std::optional<Json> message = take_message()) {
+      if (text_at(*message, "/error/desc").find(word) != std::string::npos) return {};
+    }
+    if (Result<> more = fill(true); !more) return more;
+  }
 }
 
 Result<> Qmp::wait_until(const std::function<bool()>& condition) {

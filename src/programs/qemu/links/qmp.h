@@ -60,6 +60,9 @@ class Qmp {
   Result<> give_fd(std::string_view name, int fd);
   Result<> set_migration_capability(std::string_view name, bool on);
 
+  // For a monitor that an earlier process has used, and may have left an answer in. Its events are
+  // handled.
+  Result<> skip_old_answers();
   // Handles events until the condition holds.
   Result<> wait_until(const std::function<bool()>& condition);
   // Handles the events that have already come.

@@ -43,6 +43,28 @@ TEST(Qmp, AnAnswerThatCannotBeReadIsTheErrorOfItsOwnCommand) {
   }
 }
 
+TEST(Qmp, ASuccessorGetsTheEventsOfTheLastProcessAndNoneOfItsAnswers) {
+  std::array ends{-1, -1};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), 0);
+  const Fd theirs(ends[1]);
+  const std::jthread qemu([&theirs] {
+    std::string asked(100, '\0');
+    asked.resize(std::max<ssize_t>(::recv(theirs.get(), asked.data(), asked.size(), 0), 0));
+    std::erase_if(asked, [](char any) { return any == '"' || any == '\n'; });
+    std::string said = "the end of a line\"}\r\n{\"return\": 1}\r\n{\"event\": \"STOP\"}\r\n";
+    said += "{\"error\": {\"desc\": \"The command ferry-1 has not been found\"}}\r\n";
+    said += "{\"error\": {\"desc\": \"" + asked + "\"}}\r\n{\"return\": 7}\r\n";
+    EXPECT_EQ(::send(theirs.get(), said.data(), said.size(), MSG_NOSIGNAL), std::ssize(said));
+    ::shutdown(theirs.get(), SHUT_WR);
+  });
+  Qmp monitor{Fd(ends[0])};
+  std::vector<std::string> events;
+  monitor.set_on_event([&](const Json& event) { events.push_back(text_at(event, "/event")); });
+  EXPECT_TRUE(monitor.skip_old_answers());
+  EXPECT_EQ(monitor.call("next").value_or(nullptr), 7);
+  EXPECT_THAT(events, ElementsAre("STOP"));
+}
+
 TEST(Qmp, AnEventThatCannotBeReadIsNoAnswer) {
   EXPECT_EQ(answer_after("{\"event\": inf}\r\n{\"return\": 1}").value_or(nullptr), 1);
 }

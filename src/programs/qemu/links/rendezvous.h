@@ -25,6 +25,8 @@ inline sockaddr_un rendezvous_for(const std::string& domain) {
 // After a domain's name, for the keeper of own_ram.h. It answers this word only to agree.
 constexpr const char* kOwnRamSuffix = "+own-ram";
 constexpr char kAsksForOwnRam = 'r';
+// Likewise, for a ferry-qemu that takes over the QEMU of an earlier one.
+constexpr const char* kSuccessorSuffix = "+successor";
 
 // Beside libvirt's file of a domain's status, from deploy/libvirt/qemu-hook, while it is restored.
 constexpr const char* kRestoringExtension = ".restoring";

@@ -24,6 +24,10 @@ enum Descriptor {
   kDescriptors
 };
 
+// ferry-qemu's own ends of its links to QEMU. The library keeps copies, so that they outlast it. If
+// it ends, the library calls its successor, and sends that first packet again and then these.
+enum Spare { kSpareLog, kSpareMonitor, kSpareErrors, kSpareLifeline, kSpares };
+
 constexpr size_t kMostEventBytes = 4096;
 
 // Comes on ferry-qemu's monitor before each SHUTDOWN. Its `pid` is of the libvirtd that last
@@ -71,6 +75,8 @@ struct Request {
     kMatchArrival,     // fail unless `advice` is kArrivalVersion
     kHoldLibvirt,      // keep QEMU from reading libvirt's commands, whatever its hearing is
     kReleaseLibvirt,   // until this
+    kKeepSpares,       // they come with it, and the successor's address is in place of events
+    kDropSpares,       // and call nobody
   } kind;
   int advice;
   uint64_t address;

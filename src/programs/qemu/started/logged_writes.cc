@@ -4,13 +4,31 @@
 #include "programs/qemu/writes/idle_domain.h"
 
 namespace ferry::qemu {
+namespace {
 
-LoggedWrites::LoggedWrites(Qmp& monitor, Domain& domain, Qemu qemu)
+LoanInMemory noted_loan(Qmp& monitor, Survival& survival) {
+  const auto note = [&survival](const LoanInMemory::Own& own) {
+    survival.notes().has_loan = own.has_value();
+    if (own) survival.notes().own_settings = *own;
+    survival.save();
+  };
+  LoanInMemory::Own inherited;
+  if (survival.notes().has_loan) inherited = survival.notes().own_settings;
+  return LoanInMemory(monitor, inherited, note);
+}
+
+}  // namespace
+
+LoggedWrites::LoggedWrites(Qmp& monitor, Domain& domain, Survival& survival, Qemu qemu)
     : monitor_(monitor),
       domain_(domain),
       qemu_(std::move(qemu)),
-      covers_(monitor, most_covers_, [] { return Result<>(); }),
-      loan_(monitor),
+      covers_(monitor, survival.notes().covers,
+              [&survival] {
+                survival.save();
+                return Result<>();
+              }),
+      loan_(noted_loan(monitor, survival)),
       tracking_(Tracking::Parts{.monitor = monitor,
                                 .kind = kind_,
                                 .loan = loan_,

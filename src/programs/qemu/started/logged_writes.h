@@ -1,6 +1,7 @@
 #pragma once
 
 #include "programs/qemu/domain/domain.h"
+#include "programs/qemu/started/survival.h"
 #include "programs/qemu/state/blocks.h"
 #include "programs/qemu/writes/loan_in_memory.h"
 
@@ -20,7 +21,7 @@ class LoggedWrites {
     uint64_t pages;
   };
 
-  LoggedWrites(Qmp& monitor, Domain& domain, Qemu qemu);
+  LoggedWrites(Qmp& monitor, Domain& domain, Survival& survival, Qemu qemu);
   LoggedWrites(const LoggedWrites&) = delete;
 
   // The log is chosen unless the kernel `can_track`. Not while either of them is tracking.
@@ -47,7 +48,6 @@ class LoggedWrites {
   const Qemu qemu_;
   std::string why_not_kernel_;
   LogKind kind_ = LogKind::kUnknown;
-  uint64_t most_covers_ = 0;
   DiskCovers covers_;
   LoanInMemory loan_;
   Tracking tracking_;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -15,6 +16,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/stopped_process.h"
+#include "io/memory/shared_file.h"
 #include "programs/qemu/checks/host.h"
 #include "programs/qemu/links/rendezvous.h"
 #include "programs/qemu/messages.pb.h"
@@ -44,6 +46,29 @@ Ends make_pipe_to_them() {
   return {Fd(ends[1]), Fd(ends[0])};
 }
 
+using Descriptors = std::array<Fd, preload::kDescriptors>;
+
+// One of the library's packets. Gives its size, as recv() does.
+ssize_t receive_descriptors(const Fd& library, int& error, Descriptors& received) {
+  iovec bytes{&error, sizeof error};
+  std::array<int, preload::kDescriptors> fds{};
+  fds.fill(-1);
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof fds)> control{};
+  msghdr message{.msg_iov = &bytes,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t count = ::recvmsg(library.get(), &message, MSG_CMSG_CLOEXEC);
+  if (count <= 0) return count;
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
+    // Safe: the control buffer's padding may hold one descriptor too many, so this is capped.
+    const size_t size = std::min<size_t>(sizeof fds, header->cmsg_len - CMSG_LEN(0));
+    std::memcpy(fds.data(), CMSG_DATA(header), size);
+  }
+  for (size_t index = 0; index < fds.size(); ++index) received[index] = Fd(fds[index]);
+  return count;
+}
+
 }  // namespace
 
 Result<Fd> Process::listen(const VmId& domain) {
@@ -67,12 +92,7 @@ void Process::turn_away(const Fd& listener, const std::string& reason) {
 CodedResult<Process::Unequipped> Process::equip(Fd emulator, pid_t pid, int image_fd, bool incoming,
                                                 bool fakes_first_cont) {
   library_ = std::move(emulator);
-  pid_ = pid;
-  pidfd_ = Fd();
-  // The agent looks for it under this number, to freeze QEMU if this process hangs.
-  const Fd pidfd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
-  pidfd_ = Fd(::dup3(pidfd.get(), kHypervisorPidFd, O_CLOEXEC));
-  if (!pidfd_) return fail_with_errno("can't open QEMU's process");
+  if (const Result<> held = hold_pidfd(pid); !held) return fail(held.error());
 
   Ends monitor = make_socket_pair();
   Ends lifeline = make_pipe_to_them();
@@ -101,14 +121,75 @@ CodedResult<Process::Unequipped> Process::equip(Fd emulator, pid_t pid, int imag
       ask_library({preload::Request::kMatchArrival, preload::kArrivalVersion}).value_or(0) != 0) {
     return fail(preload::kReplacedInArrival);
   }
+  pass_errors_on(std::move(errors.ours), std::move(*log));
+  return {};
+}
+
+Result<> Process::hold_pidfd(pid_t pid) {
+  pid_ = pid;
+  pidfd_ = Fd();
+  // The agent looks for it under this number, to freeze QEMU if this process hangs.
+  const Fd pidfd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+  pidfd_ = Fd(::dup3(pidfd.get(), kHypervisorPidFd, O_CLOEXEC));
+  if (!pidfd_) return fail_with_errno("can't open QEMU's process");
+  return {};
+}
+
+void Process::pass_errors_on(Fd errors, Fd log) {
+  log_ = Fd(::fcntl(log.get(), F_DUPFD_CLOEXEC, 0));
   {
     const MutexLock lock(errors_mutex_);
     errors_.clear();  // an earlier QEMU's
-    unread_errors_ = Fd(::fcntl(errors.ours.get(), F_DUPFD_CLOEXEC, 0));
+    unread_errors_ = Fd(::fcntl(errors.get(), F_DUPFD_CLOEXEC, 0));
   }
-  std::thread([this, from = std::move(errors.ours), to = std::move(*log)] {
+  std::thread([this, from = std::move(errors), to = std::move(log)] {
     copy_errors(from, to);
   }).detach();
+}
+
+void Process::leave_spares(const VmId& domain, int monitor) {
+  std::array<int, preload::kSpares> fds{};
+  fds[preload::kSpareLog] = log_.get();
+  fds[preload::kSpareMonitor] = monitor;
+  fds[preload::kSpareLifeline] = qemus_lifeline_.get();
+  {
+    const MutexLock lock(errors_mutex_);
+    fds[preload::kSpareErrors] = unread_errors_.get();
+  }
+  const sockaddr_un address = rendezvous_for(domain.value + kSuccessorSuffix);
+  const std::string_view bytes(reinterpret_cast<const char*>(&address), sizeof address);
+  has_spares_ = ask_library({preload::Request::kKeepSpares}, bytes, fds).value_or(EPIPE) == 0;
+}
+
+Result<> Process::take_over(const VmId& domain, const Survivor& qemu) {
+  constexpr const char* kEnded = "QEMU ended";
+  const auto its_pid = static_cast<pid_t>(qemu.pid);
+  if (!qemu.lives() || !hold_pidfd(its_pid)) return fail(kEnded);
+  const Result<Fd> listener = listen(VmId(domain.value + kSuccessorSuffix));
+  if (!listener) return fail(listener.error());
+  while (!library_) {
+    std::array<pollfd, 2> watched{{{pidfd_.get(), POLLIN}, {listener->get(), POLLIN}}};
+    if (::poll(watched.data(), watched.size(), -1) <= 0) continue;
+    if (watched[0].revents != 0) return fail(kEnded);
+    Fd caller(::accept4(listener->get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (caller && peer_of(caller.get()).pid == its_pid) library_ = std::move(caller);
+  }
+  CodedResult<Unequipped, Fd> log = take_handles(/*incoming=*/false);
+  if (!log) return fail(log.error());
+  handles_.page_userfault = Fd();  // with one, the VM would wait for its pages again
+  int error = 0;
+  Descriptors spares;
+  struct stat pipe{};
+  if (receive_descriptors(library_, error, spares) <= 0 ||
+      ::fstat(spares[preload::kSpareLifeline].get(), &pipe) != 0 || !S_ISFIFO(pipe.st_mode)) {
+    return fail("QEMU has lost its links to ferry-qemu");
+  }
+  qemus_lifeline_ = std::move(spares[preload::kSpareLifeline]);
+  Result<Fd> lifeline = memory::reopen(qemus_lifeline_.get(), O_WRONLY | O_NONBLOCK);
+  if (!lifeline) return fail(lifeline.error());
+  lifeline_ = std::move(*lifeline);
+  monitor_ = std::move(spares[preload::kSpareMonitor]);
+  pass_errors_on(std::move(spares[preload::kSpareErrors]), std::move(*log));
   return {};
 }
 
@@ -120,26 +201,14 @@ CodedResult<Process::Unequipped, Fd> Process::take_handles(bool incoming) {
   if (::poll(&readable, 1, kPatienceMs) != 1) return fail("QEMU did not load our library");
 
   int error = 0;
-  iovec bytes{&error, sizeof error};
-  std::array<int, preload::kDescriptors> fds{};
-  fds.fill(-1);
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof fds)> control{};
-  msghdr message{.msg_iov = &bytes,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-  const ssize_t received = ::recvmsg(library_.get(), &message, MSG_CMSG_CLOEXEC);
+  Descriptors fds;
+  const ssize_t received = receive_descriptors(library_, error, fds);
   if (received < 0) return fail_with_errno("can't hear from QEMU");
   if (received == 0) return {Unequipped::kDidNotStart, "QEMU did not start"};
-  if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
-    // Safe: the control buffer's padding may hold one descriptor too many, so this is capped.
-    const size_t size = std::min<size_t>(sizeof fds, header->cmsg_len - CMSG_LEN(0));
-    std::memcpy(fds.data(), CMSG_DATA(header), size);
-  }
-  handles_ = {Fd(fds[preload::kMaps]), Fd(fds[preload::kPagemap]),
-              Fd(fds[preload::kTrackingUserfault]), Fd(fds[preload::kSamplingUserfault]),
-              Fd(fds[preload::kPageUserfault])};
-  Fd log(fds[preload::kLog]);
+  handles_ = {std::move(fds[preload::kMaps]), std::move(fds[preload::kPagemap]),
+              std::move(fds[preload::kTrackingUserfault]),
+              std::move(fds[preload::kSamplingUserfault]), std::move(fds[preload::kPageUserfault])};
+  Fd log = std::move(fds[preload::kLog]);
   if (error != 0) return fail(fmt::format("QEMU can't use userfaultfd: {}", std::strerror(error)));
   if (incoming && !handles_.page_userfault) return fail("QEMU can't use /dev/userfaultfd");
   return log;
@@ -171,13 +240,26 @@ Result<> Process::check_flash() const {
   return fail("QEMU can't write its UEFI variables to this host's disk");
 }
 
-Result<int> Process::ask_library(const preload::Request& request, std::string_view events) const {
+Result<int> Process::ask_library(const preload::Request& request, std::string_view events,
+                                 std::span<const int> fds) const {
+  FERRY_CHECK(fds.size() <= size_t{preload::kSpares});
   if (events.size() > preload::kMostEventBytes) return EMSGSIZE;
   std::string packet(reinterpret_cast<const char*>(&request), sizeof request);
   packet += events;
+  iovec bytes{packet.data(), packet.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(preload::kSpares * sizeof(int))> control{};
+  msghdr message{.msg_iov = &bytes, .msg_iovlen = 1};
+  if (!fds.empty()) {
+    message.msg_control = control.data();
+    message.msg_controllen = CMSG_SPACE(fds.size_bytes());
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    *header = {CMSG_LEN(fds.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
+    // Safe: their number has been checked.
+    std::memcpy(CMSG_DATA(header), fds.data(), fds.size_bytes());
+  }
   const MutexLock lock(library_mutex_);
   int error = 0;
-  if (::send(library_.get(), packet.data(), packet.size(), MSG_NOSIGNAL) != std::ssize(packet) ||
+  if (::sendmsg(library_.get(), &message, MSG_NOSIGNAL) != std::ssize(packet) ||
       ::recv(library_.get(), &error, sizeof error, 0) != sizeof error) {
     return fail("QEMU has ended");
   }
@@ -199,8 +281,14 @@ bool Process::ask(preload::Request::Kind kind, std::string_view events) const {
 void Process::end() const { ::syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0); }
 
 // It is O_ASYNC that has the kernel kill QEMU when the pipe closes.
+void Process::tie(bool is_tied) const {
+  FERRY_CHECK(::fcntl(qemus_lifeline_.get(), F_SETFL, O_NONBLOCK | (is_tied ? O_ASYNC : 0)) == 0);
+}
+
+// With the spares, QEMU would wait for somebody to read its errors.
 void Process::let_go() {
-  FERRY_CHECK(::fcntl(qemus_lifeline_.get(), F_SETFL, O_NONBLOCK) == 0);
+  tie(false);
+  ask(preload::Request::kDropSpares);
   pidfd_ = Fd();
 }
 

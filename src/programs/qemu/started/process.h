@@ -1,11 +1,13 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "base/coded_result.h"
 #include "base/fd.h"
 #include "base/ids.h"
 #include "base/mutex.h"
+#include "programs/qemu/links/survivor.h"
 #include "programs/qemu/preload/preload.h"
 #include "wire/regions.h"
 
@@ -16,7 +18,7 @@ Result<> freeze_process(int pidfd, pid_t pid);
 void thaw_process(int pidfd);
 
 // A QEMU that libvirt has started through ferry-emulator, with our library in it. It dies with this
-// process. The object must last as long as the process, too.
+// process unless it is untied. The object must last as long as the process.
 class Process {
  public:
   // The descriptors that the library hands over (preload.h). Only an incoming VM has the last one.
@@ -41,6 +43,12 @@ class Process {
   CodedResult<Unequipped> equip(Fd emulator, pid_t pid, int image_fd, bool incoming,
                                 bool fakes_first_cont);
 
+  // Or waits for the call of a QEMU that has outlived an earlier process. It stays untied.
+  Result<> take_over(const VmId& domain, const Survivor& qemu);
+  // Gives the library all that take_over() needs. One of an earlier version takes nothing.
+  void leave_spares(const VmId& domain, int monitor);
+  bool has_spares() const { return has_spares_; }
+
   pid_t pid() const { return pid_; }
   Handles& handles() { return handles_; }
   Fd take_monitor() { return std::move(monitor_); }
@@ -54,6 +62,8 @@ class Process {
   void thaw() const { thaw_process(pidfd_.get()); }
   // Kills QEMU.
   void end() const;
+  // Whether QEMU dies with this process.
+  void tie(bool is_tied) const;
   // From now on QEMU outlives this process, and the agent can't find it through this process.
   void let_go();
   // Call it once QEMU has mapped its RAM. See preload.h.
@@ -67,8 +77,11 @@ class Process {
 
  private:
   CodedResult<Unequipped, Fd> take_handles(bool incoming);
+  Result<> hold_pidfd(pid_t pid);
+  void pass_errors_on(Fd errors, Fd log);
   void copy_errors(const Fd& errors, const Fd& log);
-  Result<int> ask_library(const preload::Request& request, std::string_view events = {}) const;
+  Result<int> ask_library(const preload::Request& request, std::string_view events = {},
+                          std::span<const int> fds = {}) const;
 
   wire::Regions regions_;
   pid_t pid_ = 0;
@@ -78,6 +91,8 @@ class Process {
   Fd lifeline_;
   Fd qemus_lifeline_;  // a copy of its end, which shares that end's flags
   Handles handles_;
+  Fd log_;  // libvirt's
+  bool has_spares_ = false;
   mutable Mutex library_mutex_;
   mutable Mutex errors_mutex_;
   std::string errors_ FERRY_GUARDED_BY(errors_mutex_);

@@ -28,10 +28,11 @@ constexpr int64_t kUsualDowntimeMs = 300;  // QEMU's default
 
 }  // namespace
 
-Vm::Vm(Dock& dock, Process& qemu, Qmp monitor, Domain& domain, guest::Identity identity,
-       guest::Record record)
+Vm::Vm(Dock& dock, Process& qemu, Survival& survival, Qmp monitor, Domain& domain,
+       guest::Identity identity, guest::Record record)
     : dock_(dock),
       qemu_(qemu),
+      survival_(survival),
       domain_(domain),
       identity_(std::move(identity)),
       qmp_(std::move(monitor)),
@@ -100,6 +101,7 @@ Result<> Vm::attach() {
   ram_.emplace(std::move(*ram));
   if (const Result<> sealed = qemu_.seal_image(); !sealed) return sealed;
   ::fchmod(guest::kImageFd, 0600);
+  qemu_.leave_spares(identity_.vm, qmp_.fd());
   const Result<std::string> arguments =
       read_file("/proc/" + std::to_string(qemu_.pid()) + "/cmdline");
   const bool nests = may_run_vms(qmp_, arguments.value_or(""));
@@ -109,7 +111,7 @@ Result<> Vm::attach() {
     status.set_samples_on_request(true);
     status.set_sweeps(true);
   });
-  logged_.emplace(qmp_, domain_,
+  logged_.emplace(qmp_, domain_, survival_,
                   LoggedWrites::Qemu{qemu_.pid(), arguments.value_or(""), ram_->address(),
                                      identity_.shape.pages});
   choose_tracker();
@@ -231,6 +233,7 @@ Result<> Vm::release() {
   // Its snapshots name ferry-emulator, which would refuse a revert after libvirt had ended the VM.
   Keeper keeper;
   std::ignore = own_ram::allow(keeper, domain_.host(), identity_.vm.value);
+  survival_.forbid();  // or a successor would take the VM back
   Result<> handed = domain_.release();
   handed ? qemu_.let_go() : own_ram::withdraw(identity_.vm.value);
   return handed;

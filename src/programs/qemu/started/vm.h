@@ -29,11 +29,13 @@ constexpr const char* kUnderSanlock =
 class Vm final : public Driver {
  public:
   // The monitor has been greeted.
-  Vm(Dock& dock, Process& qemu, Qmp monitor, Domain& domain, guest::Identity identity,
-     guest::Record record);
+  Vm(Dock& dock, Process& qemu, Survival& survival, Qmp monitor, Domain& domain,
+     guest::Identity identity, guest::Record record);
 
   // Must be called first. A VM that is not incoming has its state, and may be running already.
   Result<> connect();
+  // In its place, for a QEMU that has outlived an earlier process.
+  Result<> take_over();
   // Runs a domain that was started paused.
   Result<> boot();
 
@@ -124,6 +126,9 @@ class Vm final : public Driver {
   Result<> take_new_qemu();
   bool was_reverted_in_move() const;
 
+  // vm_survival.cc
+  void tend_survival();
+
   // vm_watch.cc
   void forget_run();
   void on_event(const Json& event);
@@ -133,6 +138,7 @@ class Vm final : public Driver {
 
   Dock& dock_;
   Process& qemu_;
+  Survival& survival_;
   Domain& domain_;
   const guest::Identity identity_;
   std::atomic<State> state_ = identity_.incoming ? State::kEmpty : State::kRunning;

@@ -35,6 +35,8 @@ Result<> Vm::take_new_qemu() {
   forget_run();
   opened_ = {};
   drives_.clear();
+  survival_.notes().covers = 0;
+  survival_.notes().has_loan = false;
   // A QEMU that ended without a word may have crashed, and been started again at once.
   if (std::exchange(shutdown_cause_, "").empty()) {
     change_status([](Status& status) { status.set_reboots(status.reboots() + 1); });

@@ -86,6 +86,7 @@ Result<> Vm::sample() {
 }
 
 Result<Fd> Vm::stop(const wire::GuestCommand::Stop& /*command*/) {
+  survival_.forbid();
   std::ignore = qmp_.read_events();
   const Result<bool> due = admit(Command::kStop);
   if (!due) return fail(due.error());

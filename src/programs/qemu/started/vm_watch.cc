@@ -131,6 +131,7 @@ Result<Duration> Vm::tend() {
 
 // Once QEMU has ended: fails with the reason. The VM is SHUT_DOWN only if that was asked for.
 Result<Duration> Vm::conclude() {
+  survival_.forbid();
   record_.on_stop(unix_time());
   const bool is_at_home = state_ == State::kRunning || state_ == State::kStopped;
   const bool is_ours = is_at_home || (is_handed_over(state_) && withdraw_from_move());
@@ -172,6 +173,7 @@ void Vm::ping() {
     if (std::exchange(drives_, drives) != drives) std::ignore = note_opened_files();
   }
   unanswered_since_ = Time::max();
+  tend_survival();
   ping_at_ = now() + kPingInterval;
 }
 

@@ -6,10 +6,14 @@
 
 namespace ferry::qemu {
 
-// For a QEMU that dies with this process, so that nobody else need know its own settings.
+// This process keeps QEMU's own settings. `note` may pass them on to its successor.
 class LoanInMemory final : public Tracking::Loan {
  public:
-  explicit LoanInMemory(Qmp& monitor) : monitor_(monitor) {}
+  using Own = std::optional<MigrationSettings>;
+
+  explicit LoanInMemory(Qmp& monitor, const Own& own = std::nullopt,
+                        std::function<void(const Own&)> note = nullptr)
+      : monitor_(monitor), own_(own), note_(std::move(note)) {}
 
   bool is_out() const override { return own_.has_value(); }
 
@@ -18,18 +22,21 @@ class LoanInMemory final : public Tracking::Loan {
     const Result<MigrationSettings> own = MigrationSettings::read(monitor_);
     if (!own) return fail(own.error());
     own_ = *own;
+    if (note_) note_(own_);
     return {};
   }
 
   Result<> repay() override {
     Result<> restored = own_ ? own_->restore(monitor_) : Result<>();
     if (restored) own_.reset();
+    if (note_) note_(own_);
     return restored;
   }
 
  private:
   Qmp& monitor_;
-  std::optional<MigrationSettings> own_;
+  Own own_;
+  const std::function<void(const Own&)> note_;
 };
 
 }  // namespace ferry::qemu

@@ -1,0 +1,72 @@
+"""The ferry-qemu of a VM that Ferry has started is killed. The VM must run on in the same QEMU, get another, and still move.
+
+    moved     Ferry has moved it there
+    agent     its agent dies at the same time
+    libvirtd  libvirtd is down meanwhile
+    offered   a move of it is prepared. That move must be aborted, since writes may have been missed
+    handover  its source has stopped it, and its destination then refuses it
+"""
+
+import os
+import signal
+import sys
+
+from fleet import MODE, until, within
+from libvirt_rig import LinuxAgents, disk_xml, is_stamped, result_of, run, stamper, system_disk
+
+from tests.integration.test_running_domains import await_movable
+
+
+def kill_its_process(bed, vm):
+    host, old = vm.host, vm.pid(vm.host)
+    if "libvirtd" in sys.argv:
+        host.libvirt.kill()
+    crash = "agent" in sys.argv and bed.fault("crash", host.name)
+    os.kill(old, signal.SIGKILL)
+    if crash:
+        bed.heal(crash)
+    if "libvirtd" in sys.argv:
+        within(20, lambda: [pid for _, _, pid in host.guests() if pid != old])
+        host.libvirt.start()
+    return old
+
+
+def check():
+    bed = LinuxAgents(hold=["handover"] if "handover" in sys.argv else [], hosts_per_rack=2)
+    vm = bed.create_tiny(devices=disk_xml(disk := system_disk(stamper())))
+    bed.virsh_shows(vm)
+    if "moved" in sys.argv:
+        assert (result := result_of(bed.move(vm, mode=MODE.upper())))[0] == "COMPLETED", result
+        bed.virsh_shows(vm)
+    assert is_stamped(disk)
+    host, qemu = vm.host, vm.qemu()
+    within(20, lambda: list(host.run_dir.glob("guests/*/survivor")))
+
+    if "handover" in sys.argv:
+        move = bed.move(vm, mode=MODE.upper())
+        bed.reach("handover")
+        os.kill(vm.qemu(bed.b), signal.SIGKILL)
+        kill_its_process(bed, vm)
+        bed.release()
+        move.outcome(host)
+        return None if is_stamped(disk, 20) else "the VM runs on neither host"
+
+    move = "offered" in sys.argv and bed.prepare(vm, mode=MODE.upper())
+    old = kill_its_process(bed, vm)
+    if not (is_stamped(disk, 20) and is_stamped(disk, 20)):
+        return "the VM has died with its ferry-qemu"
+    until(lambda: [pid for _, _, pid in host.guests() if pid != old], "another ferry-qemu", 60)
+    until(lambda: vm.state(host) == "RUNNING" and vm.qemu() == qemu, "it to have that QEMU", 60)
+    if deaths := [each for each in host.ask()["outcomes"] if each["result"] == "DIED"]:
+        return f"its death was reported: {deaths}"
+    if move:
+        move.repeat_order()
+        if (result := result_of(move))[0] != "ABORTED":
+            return f"the move that had begun ended as {result}"
+    result = result_of(bed.move(await_movable(vm), to=bed.c, mode=MODE.upper()))
+    if result[0] != "COMPLETED" or not is_stamped(disk):
+        return f"its next move ended as {result}, or left it unable to write"
+    until(lambda: not os.path.exists(f"/proc/{qemu}"), "its old QEMU to end", 60)
+
+
+run(check)
