@@ -16,5 +16,12 @@ Considered, and not tried: to build the dropped node again under libvirt's name 
 
 **Test.** `storage_blip_in_a_handover`, also `suspended` and `enrolled`. Its first form healed the storage at the first failed read, and so passed without the fix: QEMU's first two reads only probe the alignment.
 
-**A regression, which is open.** An independent check of this fix, by a model, failed one read of an idle, read-only qcow2 disk in an abort. The VM then stays stopped, where it used to run on without that disk. `dropped_idle_disk_stops_a_vm_for_good` is expected to fail.
-We kept the fix, since without it QEMU aborts, or a guest runs with a dead disk that it writes to. An untried mend: allow `cont` if QEMU holds the lock of every writable disk, and has dropped none of those.
+**A regression.** An independent check of this fix, by a model, failed one read of an idle, read-only qcow2 disk in an abort. The VM then stayed stopped, where it used to run on without that disk (`dropped_idle_disk_stops_a_vm_for_good`).
+We kept the fix, since without it QEMU aborts, or a guest runs with a dead disk that it writes to.
+
+**Its mend,** which was written without a compiler and has not run yet. If QEMU still has every writable disk of the XML, Ferry has it take each back by an export, since `cont` stops at the dropped one. Only then is `cont` sent.
+The guest gets errors from the disk that is gone, and can't move until it is booted afresh.
+
+Our first idea of a proof was the disk's write lock. But the destination's QEMU may still hold that, and ours would then be aborted by the first write. So the export asks to write: QEMU refuses that as read-only for a disk that it does not have, and as a conflict with the guest's device for one that it has. If those words ever change, the VM stays stopped.
+
+A dropped writable disk still stops the VM. To run it would give the guest errors for every write, and that is its operator's choice: `virsh destroy` and a fresh start lose only its memory.

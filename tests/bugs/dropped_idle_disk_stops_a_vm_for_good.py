@@ -1,6 +1,7 @@
 """A read of an idle, read-only qcow2 disk fails as QEMU takes it back after an abort. The VM, which uses only its sound raw disk, never runs again.
 
 Only QEMU's reads fail, as if the fault began just after Ferry had looked. With `outage` all reads fail, and stay so. With `control` only the destination's fail.
+With `first` the idle disk comes first, so that QEMU has yet to take the other back when it fails.
 """
 
 import sys
@@ -25,8 +26,13 @@ def check():
     system.run("qemu-img", "create", "-qf", "qcow2", storage.behind / "idle", "8M")
     (storage.behind / "idle").chmod(0o666)
     bed = LinuxAgents(hold=["handover"], hosts_per_rack=2)
-    idle = disk_xml(storage.folder / "idle", "vdb", "qcow2", "<readonly/>")
-    vm = bed.create_tiny(devices=disk_xml(busy := system_disk(stamper())) + idle)
+    busy = system_disk(stamper())
+    if "first" in sys.argv:
+        disks = disk_xml(storage.folder / "idle", "vda", "qcow2", "<readonly/>")
+        disks += disk_xml(busy, "vdb", "raw", "<boot order='1'/>")
+    else:
+        disks = disk_xml(busy) + disk_xml(storage.folder / "idle", "vdb", "qcow2", "<readonly/>")
+    vm = bed.create_tiny(devices=disks)
     assert is_stamped(busy)
     move = bed.move(vm, mode=MODE.upper())
     bed.reach("handover")

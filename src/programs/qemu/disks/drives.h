@@ -22,9 +22,15 @@ Result<> flush(Qmp& qemu, const std::vector<std::string>& nodes);
 // QEMU reopens each image as it takes it over, or back. If one read fails then, it drops that image
 // for good, and may only log that. This fails if it has.
 Result<> check_none_dropped(Qmp& qemu);
+// Apart from `cont`, only exporting a disk has QEMU take it back. `exports` may do that, and nobody
+// can read them.
+Result<> with_exports(Qmp& qemu, const std::function<Result<>()>& exports);
+// For a QEMU that is taking its disks back. Once it has dropped one, `cont` succeeds with the later
+// disks left out, and a write to one ends QEMU. So this then fails, unless only read-only disks are
+// gone, and it has had QEMU take back each of the others.
+Result<> check_fit_to_run(Qmp& qemu, const std::string& domain_xml);
 // Must pass just before QEMU takes back disks that it has given up. It would drop an image that it
-// can't read. After that `cont` succeeds with the later disks left out, and a write to one ends
-// QEMU.
+// can't read.
 Result<> check_fit_to_take_back(Qmp& qemu, const std::string& domain_xml);
 // The XML has no sizes, and a destination's SCSI disk keeps the one that it had at QEMU's start.
 std::vector<int64_t> sizes(Qmp& qemu);

@@ -1,25 +1,10 @@
 // What a Vm knows of its disks, and how a suspended one gives them up and takes them back.
 #include <fmt/format.h>
-#include <sys/socket.h>
 #include "programs/guest/server.h"
 #include "programs/qemu/disks/drives.h"
 #include "programs/qemu/started/vm.h"
 
 namespace ferry::qemu {
-namespace {
-
-// The kernel names the socket, so it needs no file. Once shut down, it refuses every connection.
-Result<Fd> listen_to_nobody() {
-  const sockaddr address{.sa_family = AF_UNIX};
-  Fd listener(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (::bind(listener.get(), &address, sizeof address.sa_family) != 0 ||
-      ::shutdown(listener.get(), SHUT_RD) != 0 || ::listen(listener.get(), 1) != 0) {
-    return fail_with_errno("can't make a socket");
-  }
-  return listener;
-}
-
-}  // namespace
 
 DiskRounds::Parts Vm::parts_for_rounds() {
   const auto qemu = [this] {
@@ -70,8 +55,7 @@ Result<> Vm::check_files() {
   return domain_.disks().check_opened(opened_);
 }
 
-// For a VM that was saved, and must not run. Apart from `cont`, only exporting a disk has QEMU take
-// it back. Nobody can read these exports.
+// For a VM that was saved, and must not run.
 Result<> Vm::take_disks_back() {
   if (!saved_state_ || taken_back_ == TakenBack::kAll) return {};
   if (const std::string disk = domain_.disks().find_locked(true);
@@ -80,27 +64,24 @@ Result<> Vm::take_disks_back() {
   }
   if (Result<> fit = drives::check_fit_to_take_back(qmp_, saved_xml_); !fit) return fit;
   taken_back_ = TakenBack::kSome;
-  const Result<Fd> listener = listen_to_nobody();
-  if (!listener) return fail(listener.error());
-  if (const Result<> given = qmp_.give_fd("exports", listener->get()); !given) return given;
-  Result<> done =
-      qmp_.order("nbd-server-start", {{"addr", {{"type", "fd"}, {"data", {{"str", "exports"}}}}}});
-  if (!done) return done;
   const auto export_node = [&](const std::string& name) {
     return qmp_.order("nbd-server-add", {{"device", name}});
   };
-  const Json drives = qmp_.call("query-block").value_or(nullptr);
-  for (const Json& drive : items_at(drives, "")) {
-    const std::string name = text_at(drive, "/inserted/node-name");
-    if (done && !name.empty()) done = export_node(name);
-  }
-  // For nodes that belong to no drive. Those that do may refuse, but are back already.
-  const Json nodes = drives::list_nodes(qmp_).value_or(nullptr);
-  for (const Json& node : items_at(nodes, "")) {
-    if (done) std::ignore = export_node(text_at(node, "/node-name"));
-  }
-  std::ignore = qmp_.call("nbd-server-stop");
-  if (done) done = drives::check_none_dropped(qmp_);
+  Result<> done = drives::with_exports(qmp_, [&]() -> Result<> {
+    const Json listed = qmp_.call("query-block").value_or(nullptr);
+    for (const Json& drive : items_at(listed, "")) {
+      const std::string name = text_at(drive, "/inserted/node-name");
+      if (name.empty()) continue;
+      if (Result<> exported = export_node(name); !exported) return exported;
+    }
+    // For nodes that belong to no drive. Those that do may refuse, but are back already.
+    const Json nodes = drives::list_nodes(qmp_).value_or(nullptr);
+    for (const Json& node : items_at(nodes, "")) {
+      std::ignore = export_node(text_at(node, "/node-name"));
+    }
+    return {};
+  });
+  if (done) done = drives::check_fit_to_run(qmp_, saved_xml_);
   if (!done) return done;
   if (const std::string disk = domain_.disks().find_locked(false); !disk.empty()) {
     return fail("QEMU can't take back " + disk);
