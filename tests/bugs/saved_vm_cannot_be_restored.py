@@ -6,6 +6,7 @@
     twin      it is started afresh on another host, so the old one must refuse, and keep its memory (P97)
     file      (with `twin`) it is saved by `virsh save`
     enrolled  it was enrolled as it ran, and has not moved
+    transient (with `enrolled` and `file`) its host has no definition of it once it is saved
     plugged   it has been given a disk with which it can't move
 """
 
@@ -56,6 +57,8 @@ def check():
         assert "error" not in (said := virsh("attach-disk", extra, "vdb")), said
         until(lambda: rack.get("vms/web").get("unmovable"), "Ferry to notice", 60)
     uid, definition = rack.get("vms/web")["uid"], rack.file(virsh("dumpxml", "--inactive"))
+    if "transient" in sys.argv:
+        assert (said := virsh("undefine")) == "", said
     until(lambda: (virsh("save", FILE) if FILE else virsh("managedsave")) == "", "the save", 60)
 
     if "twin" in sys.argv:

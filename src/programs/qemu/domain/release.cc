@@ -1,11 +1,13 @@
 #include "programs/qemu/domain/release.h"
 
+#include <filesystem>
+
 #include "programs/qemu/links/domain_xml.h"
 
 namespace ferry::qemu::release {
 namespace {
 
-// libvirt gives the element this prefix and namespace, and removes it if there is no element.
+// libvirt gives the element this prefix and namespace, and keeps only one of those.
 Result<> set_mark(const libvirt::Handle& domain, const char* element) {
   return libvirt::check(::virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT, element,
                                                "ferry", "urn:ferry:release",
@@ -36,6 +38,13 @@ Result<> hand_to_libvirt(const libvirt::Handle& domain) {
   return set_mark(domain, "<released/>");
 }
 
-Result<> remove_mark(const libvirt::Handle& domain) { return set_mark(domain, nullptr); }
+// The hook finds our programs by it.
+Result<> mark_as_enrolled(const libvirt::Handle& domain) {
+  const std::filesystem::path emulator =
+      select_one(parse_xml(under_ferry("<domain/>")), "domain/devices/emulator");
+  pugi::xml_document mark;
+  mark.append_child("enrolled").text() = emulator.parent_path().c_str();
+  return set_mark(domain, to_text(mark).c_str());
+}
 
 }  // namespace ferry::qemu::release

@@ -12,7 +12,8 @@ namespace ferry::qemu::release {
 
 // The mark comes last. Without it the domain is still Ferry's, and Domain mends its definition.
 Result<> hand_to_libvirt(const libvirt::Handle& domain);
-// For a domain that is enrolled again.
-Result<> remove_mark(const libvirt::Handle& domain);
+// For a domain that is enrolled as it runs, in place of any such mark. It is saved with the stock
+// emulator, so only this has the hook ask Ferry before a restore, if there is no definition.
+Result<> mark_as_enrolled(const libvirt::Handle& domain);
 
 }  // namespace ferry::qemu::release

@@ -26,11 +26,9 @@ void allow_reverts(const Domain& domain, const std::string& name) {
   std::ignore = own_ram::allow(keeper, domain.host(), name);  // it may have one already
 }
 
-Result<> forget_release(const Domain& domain) {
+Result<> mark(const Domain& domain) {
   const Result<libvirt::Handle> found = domain.finder()();
-  const Result<std::string> live = found ? libvirt::live_xml(*found) : fail(found.error());
-  if (!live) return fail(live.error());
-  return is_released(*live) ? release::remove_mark(*found) : Result<>();
+  return found ? release::mark_as_enrolled(*found) : fail(found.error());
 }
 
 }  // namespace
@@ -88,7 +86,7 @@ Result<Notes> admit(const HostSettings& host, const guest::Identity& identity, D
   const Result<memory::ForeignLayout> layout =
       ForeignQemu::enrol(monitor, identity.shape.pages, *local);
   if (!layout) return fail(layout.error());
-  if (const Result<> ours = forget_release(domain); !ours) return fail(ours.error());
+  if (const Result<> ours = mark(domain); !ours) return fail(ours.error());
   const Notes notes{.enrolled_at_ns = guest::unix_time_ns(),
                     .owners_stay = owners_stay,
                     .log_kind = ForeignQemu::log_kind(monitor, static_cast<pid_t>(layout->pid))};

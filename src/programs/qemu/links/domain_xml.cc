@@ -15,6 +15,8 @@ namespace ferry::qemu {
 namespace {
 
 constexpr const char* kMarkOfRelease = "domain/metadata/*[name()='ferry:released']";
+constexpr const char* kAnyMark =
+    "domain/metadata/*[name()='ferry:released' or name()='ferry:enrolled']";
 
 // Of the live domain. A restarted libvirtd adds a label to what it shows.
 constexpr const char* kNotInDigest = "currentMemory | seclabel";
@@ -150,7 +152,7 @@ std::string under_ferry(const std::string& xml) {
                              "domain/devices//source/seclabel[@model='dac' and @relabel='no']")) {
     each.parent().remove_child(each.node());
   }
-  if (const pugi::xpath_node mark = document.select_node(kMarkOfRelease)) {
+  if (const pugi::xpath_node mark = document.select_node(kAnyMark)) {
     mark.parent().remove_child(mark.node());
   }
   // Whenever one copy ended, libvirt would give the disks back to root, while the other used them.
