@@ -692,3 +692,6 @@ The unit tests' model of a host no longer says "safe to reboot" while its census
 ## A QEMU that outlives its `ferry-qemu`
 `test_qemu_is_confined_and_ends_with_its_guest` demanded that a frozen QEMU at rest die with its `ferry-qemu`. That was [the bug](bugs/libvirt-crash-of-ferry-qemu-kills-its-vm.md).
 It now demands the same in a handover, where promise 1 needs it, and of a QEMU that had been untied before. This has not had its independent check.
+
+## A host that can't guard definitions
+`test_an_agent_that_cannot_refuse_a_definition_hands_over_and_keeps_it` now gives its host the risk `unguarded-definitions`, without which that [takes no VM](bugs/libvirt-unguarded-definition-is-lost.md). Its assertions are the same. This has not had its independent check.
