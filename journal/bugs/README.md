@@ -31,7 +31,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
-## Partly fixed (15)
+## Partly fixed (14)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
@@ -44,13 +44,12 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [passes-unreadable-page](passes-unreadable-page.md) | one unreadable page stopped a move for ever, and the network was blamed |
 | [rolls-faulty-switch-halts-a-roll-later](rolls-faulty-switch-halts-a-roll-later.md) | a roll halted for a switch that it had seen fail without the patch |
 | [rolls-slow-uplink-fails-a-sound-host](rolls-slow-uplink-fails-a-sound-host.md) | a slow uplink failed a sound canary |
-| [status-second-copy-raises-no-alarm](status-second-copy-raises-no-alarm.md) | a VM ran on two hosts with one UUID, and nothing needed attention |
 | [transport-crawl-on-a-long-round-trip](transport-crawl-on-a-long-round-trip.md) | after an outage, a move stayed slow on a far path or behind a deep queue |
 | [transport-crawl](transport-crawl.md) | after an outage, moves can stay slow if their round trips vary |
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (776)
+## Fixed (777)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -756,6 +755,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [status-returning-controller-clears-a-loss](status-returning-controller-clears-a-loss.md) | a controller that had been cut off announced a loss as cleared |
 | [status-safe-before-a-roll-opens](status-safe-before-a-roll-opens.md) | a host was called safe to reboot just before its roll opened it |
 | [status-safe-for-the-boot-before](status-safe-for-the-boot-before.md) | a host was called safe to reboot for a boot that had ended |
+| [status-second-copy-raises-no-alarm](status-second-copy-raises-no-alarm.md) | a VM ran on two hosts with one UUID, and nothing needed attention |
 | [status-shown-shutdown-becomes-a-loss](status-shown-shutdown-becomes-a-loss.md) | a VM that was shown as `shut_down` became `lost` when its host rebooted |
 | [status-silent-rack-leaves-out-split-guests](status-silent-rack-leaves-out-split-guests.md) | a silent rack was said to have 0 guests, though split guests needed it |
 | [store-backup-gives-up](store-backup-gives-up.md) | a backup said that a busy store had no majority |

@@ -18,7 +18,7 @@ ferry_library(ferry_fleet
   status/forwarders.cc status/routes.cc status/judge_guests.cc status/judge_hosts.cc status/reconciler.cc
   status/job_report.cc status/job_views.cc status/views.cc status/cell_status.cc status/ended_jobs.cc
   status/failed_jobs.cc status/patch_end.cc jobs/last_look.cc jobs/forgotten.cc
-  jobs/missed_words.cc status/twins.cc status/judge_disks.cc
+  jobs/missed_words.cc status/twins.cc status/twins_across_cells.cc status/judge_disks.cc
   jobs/jobs.cc jobs/notices.cc jobs/health.cc jobs/guard.cc jobs/steering.cc jobs/commands.cc
   jobs/shares.cc jobs/fence.cc jobs/pending.cc jobs/rack_outages.cc jobs/blocked_hosts.cc
   jobs/older_leaders.cc jobs/objection.cc jobs/rejected.cc model/unknown_domains.cc

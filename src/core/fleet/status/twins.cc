@@ -1,18 +1,17 @@
 #include "core/fleet/status/twins.h"
 
-#include <fmt/format.h>
-
 #include <unordered_map>
 
-#include "core/fleet/status/concerns.h"
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "core/fleet/status/twins_across_cells.h"
 #include "wire/domain_names.h"
 
 namespace ferry::fleet {
 namespace {
 
 constexpr Duration kInterval = 1s;
-// A census that has no doubt is younger than this when it is reported (host/census_taker.cc).
-constexpr Duration kOldestCensus = 3s;
 
 struct Run {
   const Host* host;
@@ -94,16 +93,37 @@ void Twins::tick(const Model& model) {
 
 void Twins::add_concerns(api::CellStatus& status) const {
   for (const auto& [uuid, suspicion] : suspicions_) {
-    if (!suspicion.is_confirmed) continue;
-    const std::string& name = suspicion.names.begin()->second;
-    std::vector<std::string> places;
-    for (const auto& [host, called] : suspicion.names) {
-      places.push_back(called == name ? host : fmt::format("{} (as {})", host, called));
-    }
-    add_concern(
-        status, api::Concern::guest_runs_twice, name,
-        fmt::format("{} runs on {}, with the UUID {}", name, fmt::join(places, " and on "), uuid));
+    if (suspicion.is_confirmed) add_twins_concern(status, uuid, suspicion.names);
   }
+}
+
+api::StartedDomains search_domains(const Model& model, const api::DomainSearch& search) {
+  api::StartedDomains found;
+  if (!search.wants_all() && search.suspects().empty()) return found;
+  const std::set<uint64_t> suspects(search.suspects().begin(), search.suspects().end());
+  std::map<uint64_t, std::vector<Run>> asked_for;
+  for (const auto& [name, host] : model.hosts()) {
+    if (host.status->retired) continue;
+    for (const wire::Census::Identity& domain : host.report->census().identities()) {
+      if (!domain.has_started() || domain.uuid().empty()) continue;
+      const uint64_t digest = XXH3_64bits(domain.uuid().data(), domain.uuid().size());
+      if (search.wants_all()) found.add_all(digest);
+      if (suspects.contains(digest)) asked_for[digest].push_back({&host, &domain, nullptr});
+    }
+  }
+  for (const auto& [digest, domains] : asked_for) {
+    for (const Run& copy : separate_runs(domains)) {
+      api::StartedDomains::Run& run = *found.add_runs();
+      run.set_digest(digest);
+      run.set_uuid(copy.domain->uuid());
+      run.set_host(copy.host->name());
+      run.set_name(copy.domain->name());
+      if (copy.image != nullptr) run.set_guest(copy.image->spec().vm());
+      run.set_age_ms(std::max<int64_t>((model.awake() - *copy.host->heard_at) / 1ms, 0));
+      run.set_is_in_doubt(!copy.host->report->census().doubt().empty());
+    }
+  }
+  return found;
 }
 
 }  // namespace ferry::fleet

@@ -27,4 +27,7 @@ class Twins {
   bool has_looked_ = false;
 };
 
+// This cell's part of the search of twins_across_cells.h.
+api::StartedDomains search_domains(const Model& model, const api::DomainSearch& search);
+
 }  // namespace ferry::fleet

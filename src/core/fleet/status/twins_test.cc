@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/fleet/status/twins_across_cells.h"
 #include "core/fleet/testing/rig.h"
 
 namespace ferry::fleet::testing {
@@ -90,6 +91,67 @@ TEST_F(TwinsTest, AnOldCensusProvesNothing) {
   census_of("r0h0").set_doubt("libvirt does not answer");
   rig.hosts["r0h0"].cut = false;
   EXPECT_FALSE(is_raised_within(20s));
+}
+
+// The rig's cell is one, and the other has a single domain that is outside Ferry.
+class TwinsInTwoCells : public TwinsTest {
+ protected:
+  TwinsInTwoCells() {
+    rig.run(2s);
+    api::DomainSearch everything;
+    everything.set_wants_all(true);
+    other = rig.cell->started_domains(everything);
+    EXPECT_EQ(other.all_size(), 1);
+    api::StartedDomains::Run& run = *other.add_runs();
+    run.set_digest(other.all().empty() ? 0 : other.all(0));
+    run.set_uuid("one");
+    run.set_host("far");
+    run.set_name("db");
+  }
+
+  // A controller's looks, one each second. Gives the alarm after the last.
+  std::string look(int times) {
+    for (; times > 0; --times) {
+      rig.run(1s);
+      date += 1s;
+      const api::DomainSearch search = twins.next_search(date);
+      const api::StartedDomains ours = rig.cell->started_domains(search);
+      api::StartedDomains theirs = other;
+      if (search.suspects().empty()) theirs.clear_runs();
+      twins.hear(search, {{"a", &ours}, {"b", has_leader ? &theirs : nullptr}}, date, date);
+    }
+    api::CellStatus status;
+    twins.add_concerns(status);
+    return status.concerns().empty() ? "" : status.concerns(0).detail();
+  }
+
+  TwinsAcrossCells twins;
+  api::StartedDomains other;
+  bool has_leader = true;
+  Time date = Time() + 1h;
+};
+
+TEST_F(TwinsInTwoCells, TheAlarmOutlastsALeaderAndEndsWithOneCopy) {
+  EXPECT_EQ(look(3), "");
+  EXPECT_EQ(look(5), "db runs on far and on r0h0, with the UUID one");
+  has_leader = false;
+  EXPECT_NE(look(20), "");
+  has_leader = true;
+  other.Clear();
+  EXPECT_EQ(look(1), "");
+}
+
+TEST_F(TwinsInTwoCells, AnOldCensusProvesNothing) {
+  other.mutable_runs(0)->set_age_ms(60'000);
+  EXPECT_EQ(look(20), "");
+  other.mutable_runs(0)->set_age_ms(0);
+  other.mutable_runs(0)->set_is_in_doubt(true);
+  EXPECT_EQ(look(20), "");
+}
+
+TEST_F(TwinsInTwoCells, OneGuestThatBothCellsListIsOneVm) {
+  other.mutable_runs(0)->set_guest(rig.vm("db").uid());
+  EXPECT_EQ(look(20), "");
 }
 
 }  // namespace

@@ -152,6 +152,9 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
   switch (question.question_case()) {
     case Question::kStatus:
       *answer.mutable_status() = cell.status();
+      if (question.has_search()) {
+        *answer.mutable_started_domains() = cell.started_domains(question.search());
+      }
       stands_alone = true;
       break;
     case Question::kHosts:
