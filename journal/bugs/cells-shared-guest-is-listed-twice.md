@@ -20,8 +20,8 @@ It saw once, too, that if an end dies after a change of cells in mid-move, the o
 To refuse that source would silence a host that nobody has touched. To ignore its image would keep it from ever being freed.
 
 **The second fix.** Both records stay, and the API takes two that are lost under one uid for one guest. It shows one, and a deletion goes to both cells, so the source is freed.
-`ferry status` adds up each cell's counts, and still counts two. To mend that, each cell would have to send the uids of all its lost guests with every status.
+`ferry status` added up each cell's counts, and so still counted two. Each cell now sends the uids of up to 10,000 such guests with its status, and the sum leaves the repeats out. That was written without a compiler, and has not run yet. Each cell's own gauges still have the guest.
 
-**Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix. `destination lost` made two records only if the new cell read the first before the source reported, so `late` holds the source until then. `late counted` is expected to fail. `restore_keeps_a_moved_host_unheard` and `merge_keeps_a_lost_guests_source_unheard` guard the rest.
+**Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix. `destination lost` made two records only if the new cell read the first before the source reported, so `late` holds the source until then. `late counted` looks at the status. `restore_keeps_a_moved_host_unheard` and `merge_keeps_a_lost_guests_source_unheard` guard the rest.
 
 **Cost.** Until then the host's other guests are `unknown`. Each move in a report costs one lookup in the hosts file, and a new leader reads the guests of each cell from which it has a host.

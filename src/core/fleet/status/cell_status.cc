@@ -16,6 +16,7 @@ namespace ferry::fleet {
 namespace {
 
 constexpr size_t kMostRacksNamed = 3;
+constexpr size_t kMostEndedGuests = 10'000;
 
 struct Outage {
   std::vector<const Host*> silent;
@@ -237,6 +238,11 @@ api::CellStatus status_of(const Model& model) {
   }
   for (const auto& [id, vm] : model.vms()) {
     if (!vm.intent->gathered_in.empty()) add_narrowed_spread(model, vm, status);
+    const bool is_lost = vm.status->state == api::Vm::lost;
+    if ((is_lost || vm.status->state == api::Vm::deleting) &&
+        status.ended_guests().size() < kMostEndedGuests) {
+      (*status.mutable_ended_guests())[vm.spec->vm()] = is_lost;
+    }
   }
   for (const Host* host : model.experience->slow_hosts) {
     add_if_slow(model, *host, "receives", host->experience->receives, status);
