@@ -15,7 +15,8 @@ chmod 755 "$TREE"
 install -D -m 644 -t "$TREE/$MODULES/ferry_nova" ferry_nova/*.py
 install -D -m 644 nova_virt_ferry.py "$TREE/$MODULES/nova/virt/ferry.py"
 install -D -m 644 -t "$TREE/$DOC" ../../docs/guides/nova.md ../../deploy/package/copyright
-install -d "$TREE/DEBIAN"
+install -D -m 644 tmpfiles.conf "$TREE/usr/lib/tmpfiles.d/ferry-nova.conf"
+install -D -m 755 postinst "$TREE/DEBIAN/postinst"
 sed "s/@VERSION@/$1/" control >"$TREE/DEBIAN/control"
 dpkg-deb --root-owner-group --build "$TREE" "$PACKAGE" >/dev/null
 echo "$PACKAGE"

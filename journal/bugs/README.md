@@ -49,7 +49,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (777)
+## Fixed (778)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -602,6 +602,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [touched-zeros-show-too-little-progress](memory-touched-zeros-show-too-little-progress.md) | a move's size counted zeros, and its progress did not |
 | [unreadable-limits-admit-a-guest](memory-unreadable-limits-admit-a-guest.md) | an agent that could not read its free memory took any guest |
 | [zeros-touched-in-a-precopy-get-no-memory](memory-zeros-touched-in-a-precopy-get-no-memory.md) | a guest died on pages that had been reserved for it |
+| [nova-source-reboots-before-the-last-steps](nova-source-reboots-before-the-last-steps.md) | a roll could reboot a source before Nova had finished its migrations |
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [passes-guest-is-split-on-a-poor-path](passes-guest-is-split-on-a-poor-path.md) | a busy guest was split in a brownout, or between the flaps of a switch |
 | [passes-hung-receiver](passes-hung-receiver.md) | a guest was stopped for 5 s, for a waiting process that had hung long before |

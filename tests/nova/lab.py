@@ -73,6 +73,7 @@ def check():
         "addresses": {host.name: host.place.address for host in cloud.all},
         "hosts": {host.place.address: host.name for host in cloud.all},
         "tokens": {name: str(cloud.file(secret)) for name, secret in cloud.tokens.items()},
+        "holds": {host.name: str(host.reboot_holds / "nova") for host in cloud.all},
         "controllers": [f"https://{address}:{API_PORT}" for address in addresses],
         "authority": str(credentials.AUTHORITY),
         "admin": str(credentials.ADMIN_TOKEN),

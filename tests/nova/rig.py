@@ -144,6 +144,7 @@ class Rig(integrated_helpers._IntegratedTestBase):
     def configure(self, host):
         self.flags(connection_uri=URIS[host], group="libvirt")
         self.flags(token_file=LAB["tokens"][host], group="ferry")
+        self.flags(holds=LAB["holds"][host], group="ferry")
 
     def adapt(self, driver):
         """For libvirt's own migrations. It can't tell that the lab's tmpfs is shared."""

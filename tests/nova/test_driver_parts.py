@@ -5,6 +5,7 @@ import pytest
 from ferry_nova.api import Api, Refused, Unavailable
 from ferry_nova.carrier import TIME_TO_FIND_A_MOVE_S, Carrier, Outcome
 from ferry_nova.domain_xml import with_hosts_side
+from ferry_nova.holds import Holds
 from ferry_nova.notes import Note, Notes
 from ferry_nova.watcher import LABEL, Instance, Watcher
 
@@ -110,6 +111,19 @@ def test_notes_outlast_their_writer(tmp_path):
     assert Notes(tmp_path).all() == [note]
     Notes(tmp_path).remove(note)
     assert Notes(tmp_path).all() == []
+
+
+def test_a_hold_ends_with_its_migration_and_outlasts_only_the_service(tmp_path):
+    held = lambda: sorted(path.name for path in tmp_path.iterdir())
+    holds = Holds(tmp_path, [])
+    with holds.during("done"):
+        assert held() == ["done"]
+    for instance, error in ("failed", OSError), ("noted", SystemExit), ("unnoted", SystemExit):
+        with pytest.raises(error), holds.during(instance):
+            raise error
+    assert held() == ["noted", "unnoted"]
+    Holds(tmp_path, ["noted", "before a reboot"])
+    assert held() == ["before a reboot", "noted"]
 
 
 class Cloud:

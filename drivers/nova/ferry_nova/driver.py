@@ -23,6 +23,7 @@ from ferry_nova.carrier import Carrier, Outcome
 from ferry_nova.cloud import Nova
 from ferry_nova.conf import CONF
 from ferry_nova.domain_xml import with_hosts_side
+from ferry_nova.holds import Holds
 from ferry_nova.notes import Note, Notes
 from ferry_nova.watcher import LABEL, Watcher
 
@@ -56,6 +57,7 @@ class FerryDriver(driver.LibvirtDriver):
         self._name = host
         self._ferry = Api(CONF.ferry.controllers, CONF.ferry.ca_file, CONF.ferry.token_file)
         self._notes = Notes(Path(CONF.state_path, "ferry", host))
+        self._holds = Holds(Path(CONF.ferry.holds), [note.instance for note in self._notes.all()])
         self._take_up_migrations()
         cloud = Nova(host, self._carriers, self._update_compute_provider_status)
         watcher = Watcher(self._ferry, cloud, host, CONF.ferry.owners_stay)
@@ -100,8 +102,13 @@ class FerryDriver(driver.LibvirtDriver):
             )
             data.migration = objects.Migration.get_by_id(context, data.migration.id)
             carrier = self._carriers[note.instance] = self._carrier(context, instance, data, note)
-            thread = utils.spawn(self._go_on, context, instance, data, volumes, carrier)
+            thread = utils.spawn(self._held, self._go_on, context, instance, data, volumes, carrier)
             self._threads.append(thread)
+
+    def _held(self, work: Callable[..., None], context: Any, instance: Any, *more: Any) -> None:
+        """Nova's last steps come after the VM has left, and a reboot would put them off."""
+        with self._holds.during(instance.uuid):
+            work(context, instance, *more)
 
     def _go_on(
         self, context: Any, instance: Any, data: Any, volumes: Any, carrier: Carrier
@@ -149,7 +156,10 @@ class FerryDriver(driver.LibvirtDriver):
                 (folder / Path(disk["path"]).name).unlink(missing_ok=True)
         return data
 
-    def _live_migration(
+    def _live_migration(self, context: Any, instance: Any, *more: Any) -> None:
+        self._held(self._migrate, context, instance, *more)
+
+    def _migrate(
         self,
         context: Any,
         instance: Any,

@@ -96,6 +96,8 @@ bool Host::is_empty() const {
 
 void Host::say_safe_if_empty() {
   if (!state_.awaits_emptiness() || !is_empty() || is_confirming_emptiness_) return;
+  // Whoever moves a VM puts its hold down first, so this look must come after the host was empty.
+  if (!machine_.reboot_hold().empty()) return;
   is_confirming_emptiness_ = true;
   census_taker_.refresh([this] {
     is_confirming_emptiness_ = false;
@@ -113,6 +115,7 @@ wire::Report Host::report() {
     report.set_safe_to_reboot(false);
     report.mutable_census()->set_withholds_safe(true);
   }
+  if (state_.awaits_emptiness() && is_empty()) report.set_reboot_hold(machine_.reboot_hold());
   report.set_no_model_guests(machine_.why_no_model_guests());
   const Machine::Backlog backlog = machine_.backlog();
   report.set_is_writing(backlog.is_writing);

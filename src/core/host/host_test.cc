@@ -37,6 +37,18 @@ TEST_F(HostOrders, AHostIsSafeOnlyOnceItsDiskHasTheMark) {
   EXPECT_EQ(host->report().mark_trouble(), "");
 }
 
+TEST_F(HostOrders, AHoldKeepsAHostFromBecomingSafeButTakesNothingBack) {
+  held_for = "nova/web";
+  set_service(wire::Orders::DRAINING);
+  EXPECT_FALSE(host->report().safe_to_reboot());
+  EXPECT_EQ(host->report().reboot_hold(), "nova/web");
+  held_for.clear();
+  EXPECT_TRUE(host->report().safe_to_reboot());
+  held_for = "nova/late";  // its patch may have begun
+  EXPECT_TRUE(host->report().safe_to_reboot());
+  EXPECT_EQ(host->report().reboot_hold(), "");
+}
+
 TEST_F(HostOrders, ATermOutlastsTheAgent) {
   ASSERT_TRUE(obeys(2, 5));
   start_agent();

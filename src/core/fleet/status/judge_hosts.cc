@@ -160,7 +160,10 @@ api::HostState Judge::state_of(const Host& host, const HostStatus& status) const
 
 std::string Judge::explain(const Host& host) const {
   const std::string why = explain_state(host);
-  const std::string& blocker = host.status->blocker;
+  std::string blocker = host.status->blocker;
+  if (blocker.empty() && !host.report->reboot_hold().empty()) {
+    blocker = "waits for the end of a hold on its reboot: " + host.report->reboot_hold();
+  }
   // An operator's words come back exactly as they were given.
   const Hold& cordon = host.holds()[Hold::kOperator];
   if (blocker.empty() || (cordon.is_set && !why.empty() && why == cordon.reason)) return why;

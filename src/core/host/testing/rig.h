@@ -194,6 +194,7 @@ class Rig : public testing::Test, public Machine {
     saved_closed_by = {state.closed_by_term(), state.closed_by_sequence()};
   }
   Backlog backlog() const override { return unwritten; }
+  std::string reboot_hold() const override { return held_for; }
   void save_past(const wire::Past& past, bool) override { saved_past = past; }
   void save_outcome(const wire::Outcome& outcome) override {
     saved_outcomes[outcome.id()] = outcome;
@@ -222,6 +223,7 @@ class Rig : public testing::Test, public Machine {
   bool disk_is_full = false;
   bool lacks_memory = false;
   Backlog unwritten;
+  std::string held_for;
   wire::Past saved_past;
   bool saved_closed = false;
   std::pair<uint64_t, uint64_t> saved_closed_by;
