@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (23)
+## Open (22)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
@@ -12,7 +12,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [jobs-new-job-is-taken-for-restored](jobs-new-job-is-taken-for-restored.md) | a job that is accepted just after a restore is paused as if it came from the backup |
 | [keys-controllers-key-cannot-be-revoked](keys-controllers-key-cannot-be-revoked.md) | a controller's stolen key keeps its power until a rotation has ended |
 | [keys-dead-controllers-list-outlasts-a-rollback](keys-dead-controllers-list-outlasts-a-rollback.md) | a wrong list stayed in force after the old files were moved back |
-| [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
 | [keys-liar-claims-a-guest](keys-liar-claims-a-guest.md) | a host with a stolen key can hold up any guest, and after a restore is believed about a dead one |
 | [keys-stolen-key-keeps-its-move](keys-stolen-key-keeps-its-move.md) | a revoked key resumes a move after its host has a new one |
 | [libvirt-crash-leaves-a-phantom-domain](libvirt-crash-leaves-a-phantom-domain.md) | a crash of libvirtd as it starts a new VM leaves a paused domain for ever |
@@ -30,12 +29,13 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [member-needs-more-than-four-databases](store-member-needs-more-than-four-databases.md) | after a power cut, a member needed up to 6.5 times its database in memory |
 | [starved-resumes-above-the-floor](transport-starved-resumes-above-the-floor.md) | with agents that run every 3 s, some resumes take 12 to 15 s |
 
-## Partly fixed (14)
+## Partly fixed (15)
 | | |
 | --- | --- |
 | [B46](B46-thin-link.md) | with 19 kbit/s for each move, the last guest waited 17 to 27 s after a heal |
 | [B49](B49-starved-agents.md) | with both agents running 8% of the time, out of phase, a resume took over 10 s |
 | [cells-shared-guest-is-listed-twice](cells-shared-guest-is-listed-twice.md) | a guest was listed twice for good after one end of its move had changed cells |
+| [keys-fresh-copy-undoes-a-withdrawal](keys-fresh-copy-undoes-a-withdrawal.md) | an old list that was copied to one controller let a revoked key in again |
 | [libvirt-arrived-vm-stays-asleep](libvirt-arrived-vm-stays-asleep.md) | a VM that arrived and powered off while libvirtd was down was never ended |
 | [libvirt-crash-of-ferry-qemu-kills-its-vm](libvirt-crash-of-ferry-qemu-kills-its-vm.md) | any end of `ferry-qemu` killed a VM that Ferry had started or moved |
 | [libvirt-running-domain-is-not-taken](libvirt-running-domain-is-not-taken.md) | domains that libvirt moves could not be enrolled |

@@ -1,6 +1,6 @@
 # keys-fresh-copy-undoes-a-withdrawal: an old list that was copied to one controller let a revoked key in again
 
-**Open.** The fix below was undone, and its tests are expected failures. It refused a new token that only one controller had, which 0.4 accepts and two older tests demand.
+**Partly fixed:** for keys, as the last part says. The first fix below was undone, and the test for tokens is an expected failure. It refused a new token that only one controller had, which 0.4 accepts and two older tests demand.
 
  Found by an independent check of [an earlier fix](keys-withdrawal-reaches-one-controller.md), by a model.
 
@@ -17,3 +17,9 @@ We did not refuse every token that any living controller lacks. A controller tha
 **Cost.** An `--undo` or a new token must reach every running controller. A controller that starts with an old list of keys obeys only that until the others have answered, which takes two heartbeats. Meanwhile it gives 503 for a token that another's list lacks.
 
 **A second fix** [was undone too](keys-slips-in-the-rule-of-withdrawals.md). One part of it stays: the last heartbeat of a controller that stops has its lists, so the form `stopped` passes.
+
+**A third, for keys alone,** was written without a compiler, and has not run yet. The second had failed because an `--undo` and an old copy look alike. So `ferry keys` now gives each list a serial number, in its first comment.
+A reload is refused if its list has a lower number and lacks a key that is revoked. A controller that starts with such a list also obeys any other's that has a higher number, once it has heard it, which takes two heartbeats.
+The rule of dates stays beside this, so a list that was written by hand, or by 0.4, spreads as it did.
+
+Its cost is that an old file no longer takes a revocation back: that needs `--undo`. Tokens can't have this rule, since one is withdrawn by deleting its line by hand, which raises no number. They would first need a command for that.

@@ -14,6 +14,7 @@
 #include "base/fd.h"
 #include "base/files.h"
 #include "base/ids.h"
+#include "io/config/serial.h"
 #include "io/config/text_file.h"
 
 namespace ferry::cli {
@@ -61,6 +62,21 @@ std::string revoked_keys(const fs::path& folder) {
   }
   std::string text = must(config::read_list(folder / kRevoked));
   return text.ends_with('\n') ? text : text + '\n';
+}
+
+// The number follows the clock too, so that it still rises if the folder comes from a backup.
+void write_revoked(const fs::path& folder, const std::string& text) {
+  const std::string old = revoked_keys(folder);
+  if (text == old) return;
+  const uint64_t serial = std::max<uint64_t>(config::serial_of(old) + 1, unix_time() / 1s);
+  std::string_view heading = kRevokedHeading;
+  heading.remove_suffix(1);
+  std::string list = fmt::format("{}{}{}\n", heading, config::kBeforeSerial, serial);
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with(heading)) list += line + "\n";
+  }
+  must(write_file_durably(folder / kRevoked, list, Readers::kEveryone));
 }
 
 void append(const fs::path& file, const std::string& lines, Readers readers) {
@@ -364,7 +380,7 @@ size_t revoke_host(const fs::path& folder, const std::string& host) {
   for (std::string key; keys >> key;) {
     if (listed.find(key) == std::string::npos) lines += fmt::format("{}  # {}\n", key, host);
   }
-  must(write_file_durably(folder / kRevoked, file.str() + lines, Readers::kEveryone));
+  write_revoked(folder, file.str() + lines);
   return std::ranges::count(lines, '\n');
 }
 
@@ -376,8 +392,7 @@ void restore_host(const fs::path& folder, const std::string& host) {
   for (std::string line; std::getline(lines, line);) {
     if (line.substr(0, line.find('#')).find(held) == std::string::npos) kept += line + "\n";
   }
-  if (config::is_blank(kept)) kept = kRevokedHeading;
-  must(write_file_durably(folder / kRevoked, kept, Readers::kEveryone));
+  write_revoked(folder, kept);
 }
 
 std::string add_token(const fs::path& folder, const std::string& name, const std::string& role,

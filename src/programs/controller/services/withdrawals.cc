@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/config/serial.h"
+#include "io/config/text_file.h"
 #include "programs/controller/crypto.h"
 
 namespace ferry::controller {
@@ -42,7 +44,14 @@ Result<> Withdrawals::load_revoked(const std::filesystem::path& file) {
   const int64_t date = date_of(file);
   const auto keys = read_revoked(file);
   if (!keys) return fail(keys.error());
+  const uint64_t serial = config::serial_of(config::read_list(file).value_or(""));
   const MutexLock lock(mutex_);
+  if (serial < own_.keys_serial() && !std::ranges::includes(*keys, own_.revoked_keys())) {
+    return fail(file.string() +
+                " is older than the list in force, and would let a revoked key in again. Install "
+                "the latest list, or make one with 'ferry keys revoke --undo'");
+  }
+  own_.set_keys_serial(std::max(serial, own_.keys_serial()));
   own_.mutable_revoked_keys()->Assign(keys->begin(), keys->end());
   own_.set_keys_written_at(date);
   apply();
@@ -78,7 +87,8 @@ void Withdrawals::apply() {
   Tokens tokens = own_tokens_;
   std::set<std::string> revoked(own_.revoked_keys().begin(), own_.revoked_keys().end());
   for (const Access& other : others_) {
-    if (other.keys_written_at() > own_.keys_written_at()) {
+    if (other.keys_written_at() > own_.keys_written_at() ||
+        other.keys_serial() > own_.keys_serial()) {
       revoked.insert(other.revoked_keys().begin(), other.revoked_keys().end());
     }
     if (other.tokens_written_at() <= own_.tokens_written_at()) continue;

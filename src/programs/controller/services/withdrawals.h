@@ -13,7 +13,8 @@ namespace ferry::controller {
 
 // A revocation, or the removal of a token, may reach only some controllers' files. So each also
 // refuses any key that a newer file revokes, and any token that a newer file lacks, even if that
-// file's controller is dead. No controller lets anybody in on another's word. Thread-safe.
+// file's controller is dead. No controller lets anybody in on another's word.
+// A list of keys is also newer if it has a higher serial number, whatever its date. Thread-safe.
 class Withdrawals {
  public:
   Withdrawals(Latest<Tokens>& tokens, HostKeys& host_keys)
