@@ -31,20 +31,9 @@
 | A define on a waiting copy stays behind | Real: [define-on-a-waiting-copy](bugs/libvirt-define-on-a-waiting-copy.md) |
 | A bricked host is not blamed in an outage of its rack | Not so. It is blamed once its rack is back, also by a new leader: `FaultySwitches.AHostThatIsBrickedInAnOutageIsBlamedOnItsPatchOnceItsRackIsBack`, under fake time |
 | A slow uplink is put down to its hosts | Real. Fixed [for the planner](bugs/jobs-starved-uplink.md) and partly [for a roll](bugs/rolls-slow-uplink-fails-a-sound-host.md). A concern still names the hosts |
-| A restored roll misjudges reboots | A host that is heard late [is not failed](open-leads.md#settled). That a crash before a planned reboot is forgiven was not run |
 | `ferry-check-config` misses a drop-in's flags | Real. Given an `agent.toml` with no `memory-mib`, it exits with 2 and names that option. [Fixed](bugs/config-check-overlooks-a-drop-in.md) |
 | A restored roll misjudges reboots | A host that is heard late [is not failed](open-leads.md#settled). Nor is [a crash before a planned reboot](open-leads.md#settled-about-the-api) forgiven |
-| `ferry-check-config` misses a drop-in's flags | Real. Given an `agent.toml` with no `memory-mib`, it exits with 2 and names that option. Nothing is replaced, and the key can go in the file. Not changed |
 | | **Neither fixed nor run** |
-| A retracted loss shows again after a slip in the hosts file | |
-| `ferry plan` and a dry run disagree for 3 s after a host returns | |
-| A destroy shows as `lost` if libvirtd dies before it has reached QEMU's monitor | |
-| An enrolled domain that left just before its host died is called lost | |
-| An evacuation ends before a killed process has, if the agent restarts just then | By reading, only the agent's memory lists such processes |
-| A bricked host is not blamed in an outage of its rack | |
 | An enrolled VM with `placement='auto'` is not bound | True by reading, and [the guide](../docs/guides/large-vms.md) says so. Only a host with libvirt, `numad` and two nodes can show it |
-| A slow uplink is put down to its hosts | [Fixed for the planner](bugs/jobs-starved-uplink.md), but not for a roll or a concern |
-| An enrolled VM with `placement='auto'` is not bound | |
-| A CPU model with `check='none'` is refused | True by reading. It is refused before any harm |
 | ZFS's cache makes a host refuse guests that fit | It needs ZFS |
 | After going back to 0.3, some ends are not announced | 0.3's code can't be mended |

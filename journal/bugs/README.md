@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (22)
+## Open (23)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
@@ -20,6 +20,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-failing-uefi-disk-pins-a-vm](libvirt-failing-uefi-disk-pins-a-vm.md) | after one failed flush of its UEFI variables a VM can never leave its host |
 | [libvirt-guest-hung-after-a-move-on-an-emulated-host](libvirt-guest-hung-after-a-move-on-an-emulated-host.md) | a KVM guest hung in its kernel just after its post-copy move |
 | [libvirt-hung-uefi-file-stops-an-arrived-vm](libvirt-hung-uefi-file-stops-an-arrived-vm.md) | a VM runs on neither host while its destination's disk for UEFI variables hangs |
+| [libvirt-memtune-does-not-count-ram](libvirt-memtune-does-not-count-ram.md) | a domain's `<hard_limit>` leaves its RAM out under Ferry |
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |

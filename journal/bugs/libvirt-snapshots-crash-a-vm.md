@@ -12,7 +12,7 @@
 
 **Another.** The check for dropped images at first failed beside a job, so a backup kept a VM stopped after an abort. It now asks `query-block` then, and spoilt bitmaps are mended once the job has ended.
 
-**A second bug behind it.** A handover put its pin down while a snapshot was under way. The snapshot took effect, but failed with `NAME.xml.new: Is a directory`. A handover now waits for libvirt's job before it pins. A snapshot that begins just after the pin still fails so, as it did in 0.4. The move is aborted, and the definition's file used to go on naming the old image. Now the source defines the domain again if a disk's source has changed under the pin (`snapshot_between_pin_and_lock`). The wrong answer is an expected failure (`answer`). Taking the lock first would close that, but today the pin starts the lock's keeper.
+**A second bug behind it.** A handover put its pin down while a snapshot was under way. The snapshot took effect, but failed with `NAME.xml.new: Is a directory`. A handover now waits for libvirt's job before it pins. A snapshot that begins just after the pin still fails so, as it did in 0.4. The move is aborted, and the definition's file used to go on naming the old image. Now the source defines the domain again if a disk's source has changed under the pin (`snapshot_between_pin_and_lock`). The wrong answer is an expected failure (`answer`). Two orders of the steps would close that, and neither was built. If the lock came first, a crash before the pin would leave a lock that nothing finds, since only pins are searched for. If the sleep came first, libvirt would refuse the snapshot, but an enrolled VM would then need libvirt to undo a handover that has not begun. Nothing is lost as it is.
 
 **Not chosen.** `query-jobs` alone would only narrow the gap. `query-block` is safe, but names no node beneath the top one, and gives a file's name in several forms. libvirt's lock can't be taken without a worker and a connection of its own.
 

@@ -8,4 +8,6 @@
 
 **Tried.** Such a host no longer widens its roll, so the next host is patched alone, and is timed. That does not help if no later move can be timed either. The hosts could report how long each arrival took, which needs a new field in their reports.
 
+A field alone is not enough. The time must leave out pauses, caps and waits for a turn, and must outlast the agent. And one move does not show which of its two hosts was slow, so the roll would have to halt on a doubt that no test can settle.
+
 **Test.** `untimed_canary_passes_in_a_full_cell` is expected to fail.
