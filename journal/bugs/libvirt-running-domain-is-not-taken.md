@@ -8,6 +8,6 @@
 
 **Fix.** A guest that stands for a running domain of its host needs no room. For the others, see [the design](../readiness.md#names).
 
-**Cost.** None. A destination must still have room for all of a VM's memory, and an idle VM still grows to its full size as it moves.
+**Cost.** In a cell that overcommits, an enrolled VM has small pages after its move.
 
 **Test.** `running_domain_is_not_taken`.

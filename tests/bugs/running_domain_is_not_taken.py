@@ -1,22 +1,29 @@
 """Ferry refuses running domains that `virsh migrate` moves, so their host can't be emptied.
 
-With `overcommitted` three domains have half as much memory again as their host. With `namespace` one has a
+With `overcommitted` three domains have half as much memory again as their host, and must stay small as they move. With `namespace` one has a
 `qemu:commandline`, which its hosts allow. With `names` they have names that no guest can have.
 """
 
+import os
 import sys
-from typing import Optional
+from typing import Any, Optional
 
 from libvirt_rig import run
 from stock_domains import StockRack
 
 SCENE = sys.argv[1]
+IMAGE_FD = 4
 NAMES = {
     "overcommitted": ["idle-0", "idle-1", "idle-2"],
     "namespace": ["tuned"],
     "names": ["Finance DB (prod)", "R&D, lab", "namespace_" + "long-" * 17],
 }
 ARGUMENTS = "<qemu:arg value='-fw_cfg'/><qemu:arg value='name=opt/x,string=y'/>"
+
+
+def mib_taken(host: Any, name: str) -> int:
+    (pid,) = [pid for vm, _, pid in host.guests() if vm == name]
+    return os.stat(f"/proc/{pid}/fd/{IMAGE_FD}").st_blocks >> 11
 
 
 def check() -> Optional[str]:
@@ -36,6 +43,8 @@ def check() -> Optional[str]:
         homes = [h.name for h in rack.all if h.libvirt.virsh("domstate", name) == "running"]
         if len(homes) != 1 or homes == [source.name]:
             return f"{name} runs on {homes}"
+        if SCENE == "overcommitted" and (mib := mib_taken(rack.hosts[homes[0]], name)) > 128:
+            return f"the idle {name} has grown to {mib} MiB by its move"
     return None
 
 

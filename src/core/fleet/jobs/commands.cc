@@ -25,6 +25,7 @@
 #include "wire/domain_names.h"
 #include "wire/features.h"
 #include "wire/machine.h"
+#include "wire/overcommit.h"
 #include "wire/regions.h"
 
 namespace ferry::fleet {
@@ -244,6 +245,15 @@ void note_domain(VmIntent& intent, const api::VmRequest& request, const Host& ho
   }
 }
 
+// A guest with huge pages takes all of its memory on its next host. Hosts that overcommit count on
+// a running domain not to, and a host that doesn't will keep room for it to grow.
+bool should_stay_sparse(const Model& model, const wire::VmSpec& spec) {
+  return wire::pooled_pages(spec.regions()) == 0 &&
+         std::ranges::any_of(model.hosts(), [](const auto& entry) {
+           return wire::overcommits(entry.second.report->hypervisor());
+         });
+}
+
 Reply create(Model& model, const api::VmRequest& request) {
   if (!is_valid_name(request.id())) {
     return refuse(Error::invalid, "a name has 1 to 63 letters, digits, '-', '_' or '.'");
@@ -350,6 +360,7 @@ Reply create(Model& model, const api::VmRequest& request) {
   if (enrols) {
     const Result<> known = wire::take_outline(host->report->census(), spec);
     if (!known) return refuse(Error::conflict, "{} {}", host->name(), known.error());
+    if (!again && !request.has_huge_pages()) spec.set_huge_pages(!should_stay_sparse(model, spec));
   }
   if (const std::string why = objection(model, *host, spec); !why.empty()) {
     return refuse(host->status->reachable ? Error::impossible : Error::unavailable, "{} {}",

@@ -1,5 +1,6 @@
 #include "core/fleet/testing/real_vms_rig.h"
 #include "wire/domain_names.h"
+#include "wire/overcommit.h"
 
 namespace ferry::fleet::testing {
 namespace {
@@ -119,6 +120,21 @@ TEST_F(Domains, ADomainWithAnOddNameIsFoundAgainAsAStrayOrToBeRestored) {
     ASSERT_TRUE(rig.run_until([&] { return rig.hosts["r0h2"].images.contains(guest); }, 10s));
     EXPECT_EQ(rig.hosts["r0h2"].images[guest].guest.spec().domain_name(), domain);
     census.clear_domains();
+  }
+}
+
+TEST_F(Domains, ARunningDomainStaysSparseOnlyWhereSomeHostOvercommits) {
+  for (const bool overcommits : {false, true}) {
+    const std::string name = overcommits ? "sparse" : "dense";
+    if (overcommits) {
+      rig.hosts["r0h2"].self.mutable_hypervisor()->add_offers(wire::offer_of_overcommit());
+    }
+    start_outside_ferry("r0h1").set_name(name);
+    rig.run(1s);
+    rig.create(name, "r0h1", kMib,
+               "machine {} workload: '" + wire::running_domain_workload(false) + "'");
+    EXPECT_EQ(rig.hosts["r0h1"].images.at(name).guest.spec().huge_pages(), !overcommits);
+    rig.hosts["r0h1"].self.mutable_census()->Clear();
   }
 }
 
