@@ -17,7 +17,7 @@ def check() -> Optional[str]:
     rack = StockRack()
     host = rack.all[0]
     rack.run_domain(host, "fit")
-    rack.run_domain(host, "cached", cache="writeback")
+    rack.run_domain(host, "cached", cache="unsafe")
     rack.run_domain(host, "local", local=True)
     names = ["fit", "cached", "local"]
     definitions = lambda: [host.libvirt.virsh("dumpxml", "--inactive", name) for name in names]

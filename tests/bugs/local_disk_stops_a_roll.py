@@ -59,7 +59,7 @@ def check() -> Optional[str]:
     roll = "roll all --patch-level v2 --soak-s 2"
     rack.await_fit(roll)
     if SCENE != "refused":
-        rack.run_domain(stuck, "odd", cache="writeback")
+        rack.run_domain(stuck, "odd", cache="unsafe")
     if action == "command":
         assert rack.ferry(f"enrol {stuck.name}").returncode == 1
     if (begun := rack.ferry(f"{roll} --detach")).returncode != 0:

@@ -20,7 +20,15 @@ BOOTS = boot_sector(
 
 
 class StockRack(Fleet):
-    def __init__(self, flags: Any = None, risks: Any = None, **shape: Any) -> None:
+    def __init__(
+        self,
+        flags: Any = None,
+        risks: Any = None,
+        mounts: Any = None,
+        devices: str = "",
+        **shape: Any,
+    ) -> None:
+        """`mounts` has a folder for each host, which that host sees as LOCAL."""
         usual = {"racks": 1, "hosts_per_rack": 2, "host_memory_mib": 2048, "controllers": 1}
         super().__init__(real_vms=True, flags=flags, **usual | shape)
         STORAGE.mkdir(exist_ok=True)
@@ -29,8 +37,10 @@ class StockRack(Fleet):
             host.flags["vm-folders"] += f",{STORAGE},{LOCAL}"
             if risks:
                 host.flags["vm-risks"] = risks
+            if devices:
+                host.flags["vm-devices"] = devices
             host.local = host.libvirt.folder / LOCAL.relative_to("/")
-            host.local.mkdir()
+            host.local.symlink_to(mounts[host.name]) if mounts else host.local.mkdir()
             # The agent must see the same /var/lib as its libvirt.
             own = f'mount --bind {host.local.parent} /var/lib && exec "$@"'
             wrapper = ["unshare", "-m", "sh", "-c", own, "sh"]
@@ -52,15 +62,20 @@ class StockRack(Fleet):
         """Defines and starts a domain with one disk, and waits until its host lists it."""
         file = str(time.time_ns())
         ((host.local if local else STORAGE) / file).write_bytes(BOOTS.ljust(1 << 20, b"\0"))
-        (xml := STORAGE / f"{file}.xml").write_text(
+        self.start_domain(
+            host,
+            name,
             f"""<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
             <name>{escape(name)}</name><memory unit='MiB'>{mib}</memory><vcpu>1</vcpu>
             <os><type arch='x86_64' machine='pc'>hvm</type></os><features><acpi/><apic/></features>
             <devices><disk type='file'><driver name='qemu' type='raw' cache='{cache}'/>
               <source file='{(LOCAL if local else STORAGE) / file}'/><target dev='vda' bus='virtio'/>
-            </disk></devices>{more}</domain>"""
+            </disk></devices>{more}</domain>""",
         )
-        said = host.libvirt.virsh("define", xml) or host.libvirt.virsh("start", name)
+
+    def start_domain(self, host: Any, name: str, xml: str) -> None:
+        (file := STORAGE / f"{time.time_ns()}.xml").write_text(xml)
+        said = host.libvirt.virsh("define", file) or host.libvirt.virsh("start", name)
         assert not said, said
         listed = lambda: self.get(f"hosts/{host.name}").get("unknown_domains", [])
         until(lambda: any(one["name"] == name for one in listed()), "its host's census", 60)

@@ -5,6 +5,7 @@
 
 #include "programs/qemu/checks/local_paths.h"
 #include "programs/qemu/checks/policy.h"
+#include "programs/qemu/disks/host_cache.h"
 
 namespace ferry::qemu {
 
@@ -12,7 +13,8 @@ Result<std::vector<std::string>> find_hindrances(const libvirt::Handle& domain,
                                                  const std::string& running) {
   std::vector<std::string> reasons;
   // under_ferry() would hide it, but a disk that is plugged in later gets QEMU's default.
-  if (is_under_ferry(running) && has_disk_with_default_cache(running)) {
+  if (is_under_ferry(running) && has_unfit_cache(running) &&
+      !has_unfit_cache(under_ferry(running))) {
     reasons.emplace_back("a writable disk was plugged in without the cache mode 'none'");
   }
   if (has_erasable_tpm(running)) {

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "programs/qemu/disks/host_cache.h"
 #include "programs/qemu/links/domain_xml.h"
 #include "wire/machine.h"
 
@@ -33,9 +34,6 @@ constexpr auto kRefusals = std::to_array<Refusal>({
     {"devices/tpm[not(backend/@type='emulator')]", "it has a TPM that libvirt does not emulate"},
     {"devices/tpm/backend[@type='emulator']/source", "it names its TPM's files: let libvirt do so"},
     {"cpu[@migratable='off']", "its CPU has migratable='off'", true},
-    // QEMU flushes a disk while the VM is stopped, so nothing may be waiting in the host's cache.
-    {"devices/disk[not(readonly | driver[@cache='none' or @cache='directsync'])]",
-     "a writable disk has a cache mode other than 'none' or 'directsync'", true},
     // A waiting copy's QEMU tries to repair an image that has just grown, and aborts.
     {"devices/disk[not(readonly)]/driver[@type='qed']", "a writable disk is QED: use qcow2 or raw",
      true},
@@ -203,6 +201,7 @@ std::vector<std::string> find_reasons(const std::string& xml, const HostSettings
     if ((is_to_move || !only_hinders_moves) && domain.select_node(xpath))
       reasons.emplace_back(reason);
   }
+  if (is_to_move && has_unfit_cache(xml)) reasons.emplace_back(kUnfitCache);
   if (domain.find_node(uses_a_namespace)) {
     reasons.emplace_back("it has elements from another XML namespace, such as qemu:commandline");
   }

@@ -54,7 +54,7 @@ TEST_F(Policy, ADomainIsReadAsLibvirtReadsIt) {
 TEST_F(Policy, EveryReasonIsGivenAtOnce) {
   EXPECT_THAT(obstacles(R"(<devices><memory model='nvdimm'/>
       <interface type='hostdev'/>
-      <disk type='file'><driver cache='writeback'/><source file='/home/web.raw'/></disk></devices>)"),
+      <disk type='file'><driver cache='unsafe'/><source file='/home/web.raw'/></disk></devices>)"),
               ElementsAre(HasSubstr("plain DIMM"), HasSubstr("passed-through"), HasSubstr("cache"),
                           HasSubstr("'interface:hostdev'"), HasSubstr("/home/web.raw")));
 }
@@ -108,7 +108,7 @@ TEST_F(Policy, APathThatClimbsIsJudgedByWhereItLeads) {
 TEST_F(Policy, ADefinitionNeedOnlyBeAllowed) {
   const auto with = [&](const std::string& file) {
     return find_forbidden(
-        "<domain><defaultiothread/><devices><disk><driver cache='writeback'/>"
+        "<domain><defaultiothread/><devices><disk><driver cache='unsafe'/>"
         "<source file='" +
             file + "'/></disk></devices></domain>",
         host);

@@ -15,6 +15,7 @@
 #include "programs/qemu/checks/host.h"
 #include "programs/qemu/checks/local_paths.h"
 #include "programs/qemu/checks/policy.h"
+#include "programs/qemu/disks/host_cache.h"
 #include "programs/qemu/domain/departed_tpms.h"
 #include "programs/qemu/domain/left_tpms.h"
 #include "programs/qemu/domain/leftovers.h"
@@ -201,7 +202,7 @@ Result<> Domain::start(const Description& description) {
   if (Result<> free = make_way(*connection, description); !free) return free;
   erase_departed_tpm(host_, departed_tpm_of(folder_, identity_.vm.value));
   std::string live = description.with_real_cpu().live;
-  if (identity_.incoming) live = with_local_consoles(live, host_.address);
+  if (identity_.incoming) live = without_host_cache(with_local_consoles(live, host_.address));
   if (identity_.incoming && has_host_cpu(live)) {
     const Result<HostCpu> cpu = HostCpu::ask_for(connection->get(), live);
     if (!cpu) return fail(cpu.error());

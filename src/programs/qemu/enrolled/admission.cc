@@ -1,6 +1,7 @@
 #include "programs/qemu/enrolled/admission.h"
 
 #include "programs/qemu/checks/local_paths.h"
+#include "programs/qemu/disks/host_cache.h"
 #include "programs/qemu/domain/own_ram.h"
 #include "programs/qemu/domain/release.h"
 #include "programs/qemu/enrolled/disk_owners.h"
@@ -64,7 +65,7 @@ Result<std::string> local_xml_of(const Domain& domain) {
 
 Result<> check_plain_disks(const HostSettings& host, const std::string& local_xml,
                            bool owners_stay) {
-  if (has_disk_with_default_cache(local_xml)) {
+  if (has_unfit_cache(local_xml)) {
     return fail("a writable disk names no cache mode: enrol it by `virsh migrate`");
   }
   if (owners_stay) return {};

@@ -6,6 +6,7 @@
 
 #include "programs/qemu/disks/bitmap_copies.h"
 #include "programs/qemu/disks/drives.h"
+#include "programs/qemu/disks/host_cache.h"
 
 namespace ferry::qemu {
 namespace {
@@ -164,6 +165,41 @@ class SharedDisks final : public OfDriver {
   std::vector<std::string> nodes_;
 };
 
+// QEMU flushes it while the VM is stopped, so little may be left in it by then.
+class HostCache final : public Participant {
+ public:
+  Result<> offer(Offer step, Description& description) override {
+    if (step == Offer::kRemember) begin_draining(description);
+    return {};
+  }
+
+  Result<> stop(Stop step, Description& description) override {
+    if (step != Stop::kCompare || cached_files_of(description.live).empty()) return {};
+    const Time give_up_at = now() + kTimeToDrain;
+    const auto has_ended = [&] {
+      return draining_.wait_until(give_up_at) == std::future_status::ready;
+    };
+    // An earlier flush says nothing of what has been written since.
+    if (draining_.valid() && !has_ended()) return fail(kStillDirty);
+    begin_draining(description);
+    return has_ended() ? draining_.get() : fail(kStillDirty);
+  }
+
+ private:
+  static constexpr Duration kTimeToDrain = 2s;  // of the nine that an agent gives a Stop
+  static constexpr const char* kStillDirty = "its host's cache has yet to be written to its disks";
+
+  void begin_draining(const Description& description) {
+    std::vector<std::string> files = cached_files_of(description.live);
+    const bool is_busy = draining_.valid() && draining_.wait_for(0s) != std::future_status::ready;
+    if (files.empty() || is_busy) return;
+    draining_ =
+        libvirt::in_background([files = std::move(files)] { return drain_host_cache(files); });
+  }
+
+  std::future<Result<>> draining_;
+};
+
 // Those of the disks' backups, which a destination that is ended would spoil.
 class Bitmaps final : public OfDriver {
  public:
@@ -201,6 +237,7 @@ Participants list_participants(const DriversParts& parts) {
   all.push_back(std::make_unique<UefiVariables>(parts));
   all.push_back(std::make_unique<Tpm>(parts));
   all.push_back(std::make_unique<SharedDisks>(parts));
+  all.push_back(std::make_unique<HostCache>());
   all.push_back(std::make_unique<Bitmaps>(parts));
   all.push_back(std::make_unique<LocalDisks>(parts));
   return all;

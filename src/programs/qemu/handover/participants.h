@@ -27,7 +27,8 @@ struct DriversParts {
   std::function<Result<>()> check_flash;        // only for a destination
 };
 
-// The definition, UEFI variables, TPM, disks, bitmaps and local disks, in this order. A driver may
+// The definition, UEFI variables, TPM, disks, host's cache, bitmaps and local disks, in this order.
+// A driver may
 // add more.
 Participants list_participants(const DriversParts& parts);
 

@@ -280,12 +280,6 @@ bool has_erasable_tpm(const std::string& xml) {
   return static_cast<bool>(parse_xml(xml).select_node(kErasable));
 }
 
-bool has_disk_with_default_cache(const std::string& xml) {
-  constexpr const char* kCached =
-      "domain/devices/disk[not(readonly | driver/@cache)]/source[@file | @dev | @name | @volume]";
-  return static_cast<bool>(parse_xml(xml).select_node(kCached));
-}
-
 bool is_under_ferry(const std::string& xml) {
   return select_one(parse_xml(xml), "domain/devices/emulator") == emulator_path();
 }

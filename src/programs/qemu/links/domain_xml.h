@@ -55,8 +55,6 @@ bool is_under_ferry(const std::string& xml);
 std::string without_ferry(const std::string& xml);
 // Whether its <metadata> has the mark of domain/release.h, which under_ferry() removes.
 bool is_released(const std::string& xml);
-// A writable one. under_ferry() would hide it.
-bool has_disk_with_default_cache(const std::string& xml);
 // One whose state libvirt erases if the domain ends while it is transient.
 bool has_erasable_tpm(const std::string& xml);
 using wire::uuid_of;
