@@ -74,7 +74,7 @@ TEST_F(ReadinessReport, AHostWhoseGuestsCanMoveHasNoFindings) {
 TEST_F(ReadinessReport, EachDomainIsNamedWithItsReason) {
   start_domain("fit");
   start_domain("cached").set_refusal("a writable disk is cached");
-  start_domain("backed-up").set_unmovable("libvirt keeps checkpoints of it");
+  start_domain("backed-up").set_unmovable("libvirt keeps snapshots of it");
   start_domain("local", census().storage(1).id());
   start_domain("wired").mutable_machine()->add_needs("the bridge 'br9'");
   EXPECT_THAT(findings(),

@@ -24,11 +24,6 @@ Result<std::vector<std::string>> find_hindrances(const libvirt::Handle& domain,
   const int snapshots = ::virDomainSnapshotNum(domain.get(), 0);
   if (const Result<> known = libvirt::check(snapshots); !known) return fail(known.error());
   if (snapshots > 0) reasons.emplace_back("libvirt keeps snapshots of it, which can't follow it");
-  const int checkpoints = ::virDomainListAllCheckpoints(domain.get(), nullptr, 0);
-  if (const Result<> known = libvirt::check(checkpoints); !known) return fail(known.error());
-  if (checkpoints > 0) {
-    reasons.emplace_back("libvirt keeps checkpoints of it, which can't follow it");
-  }
   std::ranges::copy(find_shared_sockets(running), std::back_inserter(reasons));
   return reasons;
 }
@@ -36,6 +31,7 @@ Result<std::vector<std::string>> find_hindrances(const libvirt::Handle& domain,
 wire::Machine needs_of(const Description& description, const HostCpu* host_cpu) {
   wire::Machine machine = wire::outline_running(parse_xml(description.text()));
   if (host_cpu != nullptr) host_cpu->add_needs(machine);
+  if (!description.checkpoints().empty()) machine.add_needs(kCheckpointsFollow);
   add_policy_needs(description.live, machine);
   add_policy_needs(description.definition, machine);
   return machine;

@@ -10,6 +10,9 @@
 
 namespace ferry::qemu {
 
+// Among a VM's needs and a host's offers.
+constexpr const char* kCheckpointsFollow = "a Ferry that carries checkpoints";
+
 // `running` is from as_it_runs(). It fails if libvirt does not say.
 Result<std::vector<std::string>> find_hindrances(const libvirt::Handle& domain,
                                                  const std::string& running);

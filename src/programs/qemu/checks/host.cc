@@ -13,6 +13,7 @@
 
 #include "io/memory/write_tracker.h"
 #include "programs/qemu/checks/apparmor.h"
+#include "programs/qemu/checks/hindrances.h"
 #include "programs/qemu/checks/host_cpu.h"
 #include "programs/qemu/checks/policy.h"
 #include "programs/qemu/checks/qualification.h"
@@ -84,6 +85,7 @@ Result<> ask_libvirt(const HostSettings& settings, wire::Hypervisor& host) {
   offer(wire::kMemoryLayout, {wire::kInRegions});
   if (settings.accepts(HostSettings::kSanlock)) host.add_offers(kSanlockRisk);
   if (settings.accepts(HostSettings::kQemuNamespace)) offer(kRisk, {HostSettings::kQemuNamespace});
+  host.add_offers(kCheckpointsFollow);
   offer(wire::kDevice, settings.devices);
   for (const std::string& folder : settings.folders) {
     offer(wire::kFolder, {std::filesystem::path(folder) / ""});

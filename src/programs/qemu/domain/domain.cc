@@ -16,6 +16,7 @@
 #include "programs/qemu/checks/local_paths.h"
 #include "programs/qemu/checks/policy.h"
 #include "programs/qemu/disks/host_cache.h"
+#include "programs/qemu/domain/checkpoints.h"
 #include "programs/qemu/domain/departed_tpms.h"
 #include "programs/qemu/domain/left_tpms.h"
 #include "programs/qemu/domain/leftovers.h"
@@ -238,6 +239,7 @@ Result<> Domain::start(const Description& description) {
   if (!definition) return fail(definition.error());
   undefined_ = identity_.incoming ? *definition : first_definition(*definition, description.live);
   owes_autostart_ = !undefined_.empty() && was_offered_with("autostart");
+  if (identity_.incoming) owed_checkpoints_ = description.checkpoints();
   live_at_definition_ = identity_.incoming ? description.live : *definition;
   return identity_.incoming ? prepare_for_early_end(*domain, xml, *turn) : Result<>();
 }
@@ -427,7 +429,8 @@ void Domain::watch() {
     answer_ = std::move(found);
     answered_ = asked;
     if (ours && ours_) {
-      may_owe_definition_ = !undefined_.empty() || owes_autostart_ || may_lack_disks_ || aside_;
+      may_owe_definition_ = !undefined_.empty() || owes_autostart_ || may_lack_disks_ || aside_ ||
+                            !owed_checkpoints_.empty();
     }
     changed_.notify_all();
     const bool is_calm = answer_ && !disk_watch_.has_doubts() && !awaited_ && !is_locked;
@@ -517,10 +520,13 @@ Result<Description> Domain::look(bool ours, bool is_locked) {
     if (!cpu) return fail(cpu.error());
     host_cpu_ = std::move(*cpu);
   }
+  const Result<std::string> kept = settle_checkpoints(*domain, ours);
+  if (!kept) return fail(kept.error());
   description->outside =
-      fmt::format(R"(<libvirt autostart="{}" lock-manager="{}" cpu-features="{}"/>)",
+      fmt::format(R"(<libvirt autostart="{}" lock-manager="{}" cpu-features="{}"{})",
                   *autostart || owes_autostart_, has_lock_manager(),
-                  host_cpu_ ? host_cpu_->listed_features() : "");
+                  host_cpu_ ? host_cpu_->listed_features() : "",
+                  kept->empty() ? "/>" : ">" + *kept + "</libvirt>");
 
   std::vector<std::string> reasons = find_obstacles(*description, host_);
   if (!located) reasons.push_back(located.error());

@@ -155,6 +155,7 @@ class Domain {
   Result<> add_late_disks(const libvirt::Handle& domain);
   Result<> define(virConnect* connection);
   Result<> restore_autostart(const libvirt::Handle& domain);
+  Result<std::string> settle_checkpoints(const libvirt::Handle& domain, bool ours);
   void act_as_forgotten();
   Result<> prepare_for_early_end(const libvirt::Handle& copy, const std::string& xml,
                                  const Fd& turn);
@@ -198,6 +199,7 @@ class Domain {
   bool was_ours_ = false;              // likewise
   bool has_taken_definition_ = false;  // for a handover, and has yet to put it back. Likewise
   bool owes_autostart_ = false;        // libvirt forgets that with the definition. Likewise
+  std::string owed_checkpoints_;       // that came with the VM, until libvirt has them. Likewise
   // What libvirt had at the last handover, until it is seen to have that still. Likewise.
   struct Aside {
     std::string definition;

@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "programs/qemu/domain/autostart_watch.h"
+#include "programs/qemu/domain/checkpoints.h"
 #include "programs/qemu/domain/domain.h"
 #include "programs/qemu/domain/leftovers.h"
 
@@ -251,6 +252,16 @@ Result<> Domain::restore_autostart(const libvirt::Handle& domain) {
   if (set) ::unlink((folder_ / kOwesAutostart).c_str());
   std::ignore = sync_to_disk({host_.libvirt_definitions + "/autostart"});
   return set;
+}
+
+// Returns the VM's checkpoints, whether or not this host's libvirt has them yet. So a failure to
+// give them loses none: the next look tries again, and a move takes them along.
+Result<std::string> Domain::settle_checkpoints(const libvirt::Handle& domain, bool ours) {
+  if (ours && !owed_checkpoints_.empty() && !libvirt::has_job(domain) &&
+      checkpoints::redefine(domain, owed_checkpoints_)) {
+    owed_checkpoints_.clear();
+  }
+  return owed_checkpoints_.empty() ? checkpoints::describe(domain) : owed_checkpoints_;
 }
 
 // libvirt forgets a domain that ends while it is transient. It forgets even a running one if it

@@ -33,7 +33,7 @@ uint64_t digest_without(const Description& description, const std::string& xpath
     if (each.attribute()) each.parent().remove_attribute(each.attribute());
     if (each.node()) each.parent().remove_child(each.node());
   }
-  const std::string rest = to_text(document);
+  const std::string rest = to_text(document) + description.checkpoints();
   return XXH3_64bits(rest.data(), rest.size());
 }
 
@@ -96,6 +96,15 @@ Result<Description> Description::parse(const std::string& text) {
                      to_text(live.next_sibling("libvirt")),
                      to_text(live.next_sibling("source-facts")),
                      offered};
+}
+
+std::string Description::checkpoints() const {
+  const pugi::xml_document document = parse_xml(outside);
+  std::string text;
+  for (const pugi::xml_node one : document.child("libvirt").children("domaincheckpoint")) {
+    text += to_text(one);
+  }
+  return text;
 }
 
 uint64_t Description::digest() const { return digest_without(*this, kNotInDigest); }

@@ -17,8 +17,9 @@ struct Description {
   std::string live;
   std::string definition;  // for its next start; empty if the domain is transient
   std::string devices;     // <block-devices>, from identify_block_devices(); empty if it has none
-  // <libvirt autostart=… lock-manager=…/>, for what libvirt keeps outside the XML. It is not in the
-  // digest, since version 0.3 neither writes nor reads it.
+  // <libvirt autostart=… lock-manager=…>, for what libvirt keeps outside the XML. Its attributes
+  // are not in the digest, since version 0.3 neither writes nor reads them. The checkpoints within
+  // it are, so a destination that would drop those refuses the VM.
   std::string outside;
   std::string facts;  // from SourceFacts::text(); only an offer has them. Not in the digest either
   // The source's own two XMLs, if the operator's command has changed them. The digest is of these.
@@ -27,6 +28,7 @@ struct Description {
   // All are written anew, without comments or entities, so that libvirt reads what we have read.
   static Result<Description> parse(const std::string& text);
   std::string text() const { return live + definition + devices + outside + facts; }
+  std::string checkpoints() const;  // as in domain/checkpoints.h
   // Equal for two descriptions that differ only in the size of the balloon, or in security labels.
   // Both hosts of a move must get the same, whatever their versions.
   uint64_t digest() const;

@@ -249,7 +249,8 @@ Result<bool> has_autostart(const Handle& domain) {
 
 Result<> undefine(const Handle& domain) {
   return check(::virDomainUndefineFlags(
-      domain.get(), VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_KEEP_TPM));
+      domain.get(), VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_KEEP_TPM |
+                        VIR_DOMAIN_UNDEFINE_CHECKPOINTS_METADATA));
 }
 
 Result<std::string> live_xml(const Handle& domain) {
