@@ -31,7 +31,7 @@ _PATIENCE_S = 120
 _WATCHED_AFTER_A_DEATH_S = 15
 
 
-def _bytes_sent(host: Host) -> int:
+def bytes_sent(host: Host) -> int:
     with host.on_its_network(), open("/proc/thread-self/net/dev") as devices:
         return int(next(line for line in devices if "eth0" in line).split()[9])
 
@@ -74,9 +74,9 @@ def measure(way: str, fault: str) -> str:
     if way == "ferry":
         _enrol()
 
-    before, began = _bytes_sent(source), time.time()
+    before, began = bytes_sent(source), time.time()
     moved = ThreadPoolExecutor().submit(_move, way, source, destination)
-    system.wait_until(lambda: _bytes_sent(source) > before + (2 << 20), "pages", _PATIENCE_S)
+    system.wait_until(lambda: bytes_sent(source) > before + (2 << 20), "pages", _PATIENCE_S)
     time.sleep(2)
     if fault == "death":
         fleet.fault("power_off", destination.name)
@@ -88,7 +88,7 @@ def measure(way: str, fault: str) -> str:
             time.sleep(_CUT_S)
             cut.end()
         outcome = f"{'moved' if moved.result() else 'FAILED'} in {time.time() - began:.1f} s"
-        outcome += f", {(_bytes_sent(source) - before) >> 20} MiB sent"
+        outcome += f", {(bytes_sent(source) - before) >> 20} MiB sent"
         time.sleep(2)
     client.stop(timeout_s=10)
     if not client.errors:
