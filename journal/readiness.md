@@ -78,3 +78,29 @@ The risk is among a VM's needs and a host's offers, so the planner sends such a 
 | **Make the guest's name from the domain's, and keep both** | Only the agent and `ferry-qemu` need libvirt's. An older destination refuses the VM before it stops, since its XML has another name. |
 
 The limit of 99 bytes is that of a census, which must fit in one packet. KubeVirt's longest names have 127.
+
+## Idle VMs
+A guest with `huge_pages` takes all of its memory as it arrives, and every enrolled VM had them.
+
+| option | why not, or why |
+| --- | --- |
+| Let each destination decide | Both sides of a move go by one spec, and older agents would disagree. |
+| Never give an enrolled VM huge pages | Every VM would run slower after its move, in fleets that have the memory. |
+| **Give it none if a host of its cell overcommits** | It needs no change to the protocol. An idle VM of 512 MiB arrives with under 128 MiB. |
+
+Its first move is still hybrid. Its later ones from a host that overcommits are post-copy unless that host's kernel can track writes, since QEMU's dirty log would fill it.
+
+## Cached disks
+There are two dangers: a long flush while the VM is stopped, and old data in the destination's cache.
+
+| option | why not, or why |
+| --- | --- |
+| Keep the mode, and trust QEMU to drop the destination's cache | libvirt does. But the kernel may keep a page that is being read, and each kind of storage would need its own proof. |
+| **Drain the source's cache, and arrive without one** | The destination is then like any that Ferry has had. The VM loses its host's cache until its next start, which may slow its disk. That is not measured. |
+
+The test gives each host a FUSE mount that never drops its cache, and fills the destination's with old data. A Linux guest checks what it reads.
+That mount writes through, so no test has had a dirty cache on one host of two, and none has run on NFS. RBD and block devices stay refused until they have a test.
+
+## Checkpoints
+`virsh migrate` moves such a VM, and leaves its checkpoints behind. Ferry puts their records into the offer, where a change aborts the move as any other does.
+They are in the digest too, so an older destination refuses the VM. The records are in no file of Ferry's, so a destination that fails just after the handover loses them, though not their bitmaps.
