@@ -67,7 +67,8 @@ def _start_fleet() -> Deployment:
     (rules := sandbox.ROOT / "rules.json").write_text(json.dumps({"policies": [policy]}))
     patch = f"patch() {{ echo v2 >{sandbox.ROOT}/$1/patch-level; echo 'ferry: no reboot is pending'; }}; patch"
     for controller in fleet.controllers.values():
-        controller.flags |= {"default-mode": None, "whole-handover-ms": None}  # the lab's
+        controller.flags["default-mode"] = None  # in place of the lab's
+        controller.whole_handover = True
         controller.flags |= {"rules-file": rules, "patch-command": patch}
     STORAGE.mkdir(exist_ok=True)
     for host in fleet.hosts.values():

@@ -104,3 +104,27 @@ That mount writes through, so no test has had a dirty cache on one host of two, 
 ## Checkpoints
 `virsh migrate` moves such a VM, and leaves its checkpoints behind. Ferry puts their records into the offer, where a change aborts the move as any other does.
 They are in the digest too, so an older destination refuses the VM. The records are in no file of Ferry's, so a destination that fails just after the handover loses them, though not their bitmaps.
+
+## Shapes
+Under QEMU 10, 21 of the 26 shapes move, where 11 did. The hosts allowed QEMU's namespace and an IOMMU. Four have local disks, and were not tried. One has virtio-mem, which is refused with a reason that misleads: that its memory is no multiple of 2 MiB.
+
+Three of the first 22 tries failed, with "the guest does not answer its agent". The machine had a load of 370, and the agent was of an older build than `ferry-qemu`. With one build, 14 tries of 14 passed, and they included those three shapes. The cause is not known.
+
+## The report's time
+    /usr/bin/python3 -m bench.control_plane.readiness
+
+| hollow hosts, with 6.7 domains each | the report, s | an enrolment's dry run, s | the machine's load |
+| --- | --- | --- | --- |
+| 500 in one cell | 0.21; 0.20; 0.20 | 0.56 | 110 |
+| 600 in 12 cells | 0.52; 0.84; 0.40 | 1.6; 2.2; 1.9 | 260 |
+
+**6,000 hosts are not measured.** In three tries at loads over 100, the leaders never heard all of them at once. By proportion the report would take 2 to 8 s.
+Hosts that tell of a libvirt and its domains cost the idle controllers 0.4 cores for 500, against 0.2 for hosts that have neither.
+
+## The roll
+    /usr/bin/python3 -m bench.first_weekend
+
+Seven running Linux VMs of mixed shapes are on four hosts with 200 Mbit/s, under QEMU 10's emulator. One has a snapshot, and can't move. A switch reboots for 25 s in the first move.
+In two runs, at a load of 80, the roll ended by itself after 85 and 84 s, with three hosts patched and no wrong answer. Of nine moves, eight and seven were whole.
+The clients of five VMs waited at most 0.61 and 0.76 s. The VM with two vCPUs moves by post-copy, as its emulator's log misses writes, and its client waited 2.3 and 2.7 s.
+Three earlier runs had whole handovers off by mistake. They took 83 to 95 s, and the longest wait was 3.7 s.
