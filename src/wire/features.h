@@ -19,6 +19,8 @@ enum class Feature {
   kReleases,           // a leader or an agent leaves a running VM to libvirt
   kFindsDomains,       // an agent enrols a domain though it is cordoned, and awaits a restore
   kOrchestrators,      // a leader waits for an orchestrator's approval, and heeds a token's host
+  kStoredAudits,       // a controller lists the audit entries that leaders have stored
+  kNameClaims,         // a leader keeps claims to new guests' names
   kEnd,
 };
 static_assert(static_cast<int>(Feature::kEnd) < 64);

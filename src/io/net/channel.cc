@@ -73,6 +73,17 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
     });
   }
 
+  void send_with_others(std::string frame) override {
+    loop_.dispatch([self = shared_from_this(), frame = std::move(frame)] {
+      self->append(frame);
+      if (std::exchange(self->is_write_posted_, true)) return;
+      self->loop_.post([self] {
+        self->is_write_posted_ = false;
+        self->write();
+      });
+    });
+  }
+
   void send_newest(std::string frame) override {
     loop_.dispatch([self = shared_from_this(), frame = std::move(frame)]() mutable {
       self->newest_ = std::move(frame);
@@ -262,6 +273,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   std::string unsent_;
   size_t sent_ = 0;  // of unsent_
   bool write_blocked_ = false;
+  bool is_write_posted_ = false;
   std::optional<std::string> newest_;
 };
 

@@ -72,6 +72,9 @@ class Channel {
 
   // A peer that lets too much pile up loses the channel.
   virtual void send(std::string frame) = 0;
+  // Likewise, but it waits for the loop's other queued tasks, and shares one write with their
+  // frames.
+  virtual void send_with_others(std::string frame) = 0;
   // Replaces the last frame given to this method, if that still waits.
   virtual void send_newest(std::string frame) = 0;
   // Drops what is unsent. On the loop's thread, on_close runs before this returns.

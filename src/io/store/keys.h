@@ -12,6 +12,7 @@ inline const std::string kControllers = kElection + "controllers/";  // NAME: it
 inline const std::string kLeaders = kElection + "leaders/";          // CELL: who, and the term
 inline const std::string kEvents = "ferry/events/";                  // NUMBER: a batch
 inline const std::string kAudit = "ferry/audit/";        // NUMBER: the audit entries of that batch
+inline const std::string kAccepted = "ferry/accepted/";  // CELL/TERM/NUMBER: unlisted audit entries
 inline const std::string kWebhooks = "ferry/webhooks/";  // NAME: the last event that it took
 inline const std::string kNewVms = "ferry/new-vms/";     // NAME/NONCE: the cell creating it
 inline const std::string kPatches = "ferry/patches/";    // HOST: the controller patching it

@@ -76,4 +76,20 @@ bool BudgetClaims::settle(const api::BudgetPlaces& elsewhere, const Places& movi
   return !granted_.empty();
 }
 
+Places BudgetClaims::awaited() const {
+  Places awaited;
+  for (const auto& [group, request] : waiting_) awaited[group] = request.places;
+  return awaited;
+}
+
+bool BudgetClaims::set_share(const std::string& group, uint32_t places) {
+  const bool has_grown = std::exchange(shares_[group], places) < places;
+  if (places == 0) shares_.erase(group);
+  return has_grown;
+}
+
+void BudgetClaims::grant_shares(const Places& moving) {
+  for (const auto& [group, share] : shares_) granted_[group] = room(share, count_in(moving, group));
+}
+
 }  // namespace ferry::fleet

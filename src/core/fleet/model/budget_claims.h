@@ -38,6 +38,13 @@ class BudgetClaims {
   // Whether the last claim was refused because some cell could not count its moves.
   bool lacks_a_count() const { return lacks_a_count_; }
 
+  // A forecast settles no claims for a large roll, but gives each cell shares that last
+  // (core/forecast/budget_shares.h). Before each plan, what is unused of those is granted.
+  Places awaited() const;
+  bool set_share(const std::string& group, uint32_t places);  // returns whether it has grown
+  bool has_shares() const { return !shares_.empty(); }
+  void grant_shares(const Places& moving);
+
  private:
   struct Request {
     uint32_t places = 0;
@@ -49,6 +56,7 @@ class BudgetClaims {
   std::map<std::string, Request> claimed_;
   uint64_t claim_id_ = 0;
   Places granted_;
+  Places shares_;
   std::set<std::string> urgent_groups_;
   bool lacks_a_count_ = false;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -8,6 +9,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "programs/controller/controller.pb.h"
+#include "wire/features.h"
 
 namespace ferry::controller {
 
@@ -36,6 +38,11 @@ struct Leadership {
   // The first live controller does what is done once for the whole fleet.
   bool is_first(const std::string& name) const {
     return !controllers.empty() && controllers[0] == name;
+  }
+
+  bool do_all_have(wire::Feature feature) const {
+    const auto has_it = [&](const auto& one) { return wire::has_feature(one.second, feature); };
+    return !heartbeats.empty() && std::ranges::all_of(heartbeats, has_it);
   }
 
   // The store gets 2 s beyond the lease, which is enough for etcd to elect a leader of its own.
