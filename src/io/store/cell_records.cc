@@ -1,5 +1,7 @@
 #include "io/store/cell_records.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 #include <span>
@@ -13,7 +15,7 @@ namespace ferry::store {
 namespace {
 
 constexpr Duration kRetryPause = 50ms;
-constexpr size_t kMaxChanges = Transaction::kMaxSteps - 1;  // one step moves the fence
+constexpr size_t kMaxChanges = Transaction::kMaxSteps - 2;  // the fence, and audit entries
 constexpr size_t kFullTransactionBytes = 512 * kKiB;        // etcd takes 1.5 MiB
 constexpr size_t kPieceBytes = 512 * kKiB;
 const std::string kPieces = "pieces/";
@@ -161,24 +163,31 @@ std::vector<CellRecords::Change> CellRecords::in_pieces(const std::vector<Change
   return steps;
 }
 
-StoreResult<> CellRecords::apply(const std::vector<Change>& changes) {
+StoreResult<> CellRecords::apply(const std::vector<Change>& changes, const std::string& accepted) {
   Changes steps = in_pieces(changes);
   if (changes.size() < 2 || end_of_transaction(steps.begin(), steps.end()) == steps.end()) {
-    return write(steps);
+    return write(steps, accepted, changes.empty() ? "" : changes[0].key);
   }
   Changes guarded =
       in_pieces({{kUnfinished, as_transaction("", changes).request().SerializeAsString()}});
   std::ranges::move(steps, std::back_inserter(guarded));
   std::ranges::move(in_pieces({{kUnfinished}}), std::back_inserter(guarded));
-  return write(guarded);
+  return write(guarded, accepted, kUnfinished);
 }
 
-StoreResult<> CellRecords::write(const std::vector<Change>& steps) {
-  for (auto next = steps.begin(); next != steps.end();) {
+StoreResult<> CellRecords::write(const std::vector<Change>& steps, std::string accepted,
+                                 const std::string& deciding_key) {
+  for (auto next = steps.begin(); next != steps.end() || !accepted.empty();) {
     const auto first = std::exchange(next, end_of_transaction(next, steps.end()));
-    if (auto committed = commit(as_transaction(keys::records(cell_), {first, next})); !committed) {
-      return committed;
+    Transaction transaction = as_transaction(keys::records(cell_), {first, next});
+    const bool decides =
+        next == steps.end() || std::ranges::find(first, next, deciding_key, &Change::key) != next;
+    if (decides && !accepted.empty()) {
+      transaction.put(
+          fmt::format("{}{}/{}/{:020}", keys::kAccepted, cell_.value, term_name_, transactions_),
+          std::exchange(accepted, ""));
     }
+    if (auto committed = commit(std::move(transaction)); !committed) return committed;
   }
   return {};
 }

@@ -42,7 +42,8 @@ class CellRecords {
   // Call one at a time. Both keep trying while the store is out of reach, and fail only if the term
   // has ended or been abandoned, or the store refuses a write for good.
   Result<std::vector<Entry>> load();
-  StoreResult<> apply(const std::vector<Change>& changes);
+  // `accepted` is stored under keys::kAccepted, by the very transaction that decides the write.
+  StoreResult<> apply(const std::vector<Change>& changes, const std::string& accepted = "");
 
   // Makes load() and the writes give up. Thread-safe.
   void abandon() { abandoned_ = true; }
@@ -50,7 +51,9 @@ class CellRecords {
  private:
   std::vector<Change> in_pieces(const std::vector<Change>& changes);
   Result<std::vector<Entry>> join_pieces(std::vector<Entry> entries);
-  StoreResult<> write(const std::vector<Change>& steps);
+  // `accepted` goes with the first step that has `deciding_key`, or else with the last.
+  StoreResult<> write(const std::vector<Change>& steps, std::string accepted = "",
+                      const std::string& deciding_key = "");
   StoreResult<> commit(Transaction transaction);
   template <typename Attempt>
   auto persist(Attempt attempt) -> decltype(attempt());

@@ -128,6 +128,38 @@ TEST_F(Records, ALeaderLoadsAllOfAWriteOrNoneOfIt) {
   }
 }
 
+TEST_F(Records, AuditEntriesAreStoredIfAndOnlyIfTheirWriteIs) {
+  using Changes = std::vector<CellRecords::Change>;
+  Changes many(300);
+  for (size_t vm = 0; vm < many.size(); ++vm) many[vm] = {"vm/" + std::to_string(vm), "new"};
+  const Changes one(many.begin(), many.begin() + 1), huge(1, {"job/j", large('a')});
+  Changes many_and_huge = many;
+  many_and_huge.push_back(huge[0]);
+  for (const Changes& changes : {one, many, huge, many_and_huge}) {
+    bool was_confirmed = false;
+    for (int commits = 0; !was_confirmed; ++commits) {
+      store.values.clear();
+      store.commits_left = commits;
+      records.emplace(store, CellId("cell"), "term" + std::to_string(++terms));
+      was_confirmed = records->apply(changes, "entries").has_value();
+      store.commits_left = 1000;
+      const auto loaded = CellRecords(store, CellId("cell"), "next").load();
+      ASSERT_TRUE(loaded);
+      const size_t entries = store.list(Keys::under(keys::kAccepted))->size();
+      ASSERT_EQ(entries, loaded->empty() ? 0u : 1u) << changes.size() << " after " << commits;
+      ASSERT_TRUE(entries == 1 || !was_confirmed);
+    }
+  }
+}
+
+TEST_F(Records, AuditEntriesNeedNoChange) {
+  ASSERT_TRUE(records->apply({}, "first"));
+  ASSERT_TRUE(records->apply({}, "second"));
+  const auto entries = store.list(Keys::under(keys::kAccepted));
+  ASSERT_EQ(entries->size(), 2u);
+  EXPECT_EQ(entries->back().value, "second");
+}
+
 TEST_F(Records, AnotherCellFinishesTheWriteOfOneThatIsGone) {
   std::vector<CellRecords::Change> changes(300);
   for (size_t vm = 0; vm < changes.size(); ++vm) changes[vm] = {"vm/" + std::to_string(vm), "new"};

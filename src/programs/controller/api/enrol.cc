@@ -224,8 +224,11 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     Question keep;
     keep.set_receipt(receipt());
     keep.set_keep_page(json::serialize(kept));
-    call_->parts.leaders.ask(keeper_, keep,
-                             [call = call_, page](const Answer&) { call->respond(200, page); });
+    call_->expect(200, keep);
+    call_->parts.leaders.ask(keeper_, keep, [call = call_, page](const Answer& answer) {
+      call->is_audit_stored = answer.is_audit_stored();
+      call->respond(200, page);
+    });
   }
 
   const CallPtr call_;

@@ -135,7 +135,10 @@ void give_order(const CallPtr& call, const Answer& found, api::Command::CommandC
   }
   const Result<api::Command> command = parse_command(kind, subject, call->request.body);
   if (!command) return call->refuse(400, command.error());
-  call->parts.leaders.ask(found.cell(), call->question_for(*command), [=](const Answer& answer) {
+  Question question = call->question_for(*command);
+  call->expect(status, question);
+  call->parts.leaders.ask(found.cell(), std::move(question), [=](const Answer& answer) {
+    call->is_audit_stored = answer.is_audit_stored();
     if (!call->failed(answer)) call->respond(status, subject_in(answer));
   });
 }

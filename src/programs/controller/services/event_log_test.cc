@@ -1,7 +1,9 @@
 #include "programs/controller/services/event_log.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <future>
 #include <ranges>
 #include <thread>
 
@@ -35,7 +37,9 @@ class StoreInMemory : public store::Client {
     for (const etcd::RequestOp& step : transaction.request().success()) {
       const etcd::PutRequest& put = step.put();
       if (step.has_put()) entries_[put.key()] = {put.key(), put.value(), revision_};
-      if (step.has_range()) committed.entries = find(step.range().key(), step.range().range_end());
+      for (const auto& entry : find(step.range().key(), step.range().range_end())) {
+        committed.entries.push_back(entry);
+      }
       for (const auto& entry : find(step.delete_range().key(), step.delete_range().range_end())) {
         entries_.erase(entry.key);
       }
@@ -88,8 +92,35 @@ class EventLogs : public ::testing::Test {
     return all;
   }
 
-  const EventLog& another() {
-    const EventLog& one = others.emplace_back(store, "c1", kKept);
+  // As a cell's leader does with its write. The entry's message is its nonce.
+  void accept(const std::string& cell, uint64_t nonce) {
+    EventBatch batch;
+    api::Event& entry = *batch.add_events();
+    entry.set_kind("audit");
+    entry.set_nonce(nonce);
+    entry.set_message(std::to_string(nonce));
+    const std::string key = fmt::format("{}{}/term/{:020}", store::keys::kAccepted, cell, ++writes);
+    const store::Transaction write = store::Transaction().put(key, batch.SerializeAsString());
+    ASSERT_TRUE(store.commit(write, 1s));
+  }
+
+  // What a request for the events would get now.
+  static std::vector<std::string> messages_at(EventLog& one) {
+    const auto is_current = std::make_shared<std::promise<bool>>();
+    one.when_current([is_current](bool is) { is_current->set_value(is); });
+    EXPECT_TRUE(is_current->get_future().get());
+    const EventLog::Found all = one.newest(SIZE_MAX, [](const api::Event&) { return true; });
+    std::vector<std::string> messages;
+    for (const api::Event& event : all.events) messages.push_back(event.message());
+    return messages;
+  }
+
+  bool is_any_accepted_left() {
+    return !store.list(store::Keys::under(store::keys::kAccepted))->empty();
+  }
+
+  EventLog& another() {
+    EventLog& one = others.emplace_back(store, "c1", kKept);
     while (!one.is_loaded()) std::this_thread::sleep_for(1ms);
     return one;
   }
@@ -98,6 +129,7 @@ class EventLogs : public ::testing::Test {
   EventLog log{store, "c0", kKept};
   std::deque<EventLog> others;
   uint64_t added = 0;
+  uint64_t writes = 0;
 };
 
 TEST_F(EventLogs, KeepAsManyAsAskedAndAtMostOneBatchMore) {
@@ -130,6 +162,37 @@ TEST_F(EventLogs, TheAuditTrailIsBoundedToo) {
     stored += batch.events_size();
   }
   EXPECT_LT(stored, kKept + kKept / 5 + 30);
+}
+
+TEST_F(EventLogs, EveryReaderSeesAnAcceptedEntryAtOnceAndOnlyOnce) {
+  EventLog& other = another();
+  std::vector<std::string> expected;
+  for (uint64_t nonce = 1; nonce <= 40; ++nonce) {
+    accept(nonce % 2 == 0 ? "a" : "b", nonce);
+    expected.push_back(std::to_string(nonce));
+    if (nonce % 4 != 0) continue;
+    EXPECT_EQ(messages_at(nonce % 8 == 0 ? log : other), expected);
+    EXPECT_FALSE(is_any_accepted_left());
+  }
+  EXPECT_EQ(messages_at(log), messages_at(other));
+}
+
+TEST_F(EventLogs, AnAcceptedEntryThatIsListedAlreadyIsOnlyErased) {
+  add("audit", 1);
+  accept("a", added);
+  EXPECT_EQ(messages_at(log), std::vector<std::string>{"1"});
+  EXPECT_FALSE(is_any_accepted_left());
+}
+
+TEST_F(EventLogs, AcceptedEntriesOfMoreCellsThanOneTransactionTakesAreAllListed) {
+  constexpr size_t kCells = 256;
+  for (size_t cell = 1; cell <= kCells; ++cell) accept(std::to_string(cell), cell);
+  const std::vector<std::string> messages = messages_at(log);
+  ASSERT_GE(messages.size(), kKept);
+  for (size_t back = 0; back < kKept; ++back) {
+    EXPECT_EQ(messages[messages.size() - 1 - back], std::to_string(kCells - back));
+  }
+  EXPECT_FALSE(is_any_accepted_left());
 }
 
 TEST_F(EventLogs, AnOldLeadersStepOfAMoveDoesNotFollowItsEnd) {
