@@ -106,6 +106,7 @@ void find_subject(const CallPtr& call, const OnAnswer& on_found) {
   search.set_receipt(call->question_for({}).receipt());
   if (call->request.target.path.starts_with("/v1/vms/")) {
     search.set_vm(call->id);
+    search.set_spares_claims(true);
     const auto is_enough = [call](const Answer& answer) {
       const auto is_it = [&](const api::Vm& vm) { return is_drawn_uid_of(vm, call->id); };
       return call->request.method == "GET" && std::ranges::any_of(answer.vms(), is_it);
@@ -177,6 +178,7 @@ Handler order(api::Command::CommandCase kind, int status, Role needed) {
     if (const auto sound = parse_command(kind, call->id, call->request.body); !sound) {
       return call->refuse(400, sound.error());
     }
+    call->parts.leaders.read_clocks();
     find_subject(call, [=](const Answer& found) { give_order(call, found, kind, status); });
   };
 }

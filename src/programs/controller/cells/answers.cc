@@ -274,6 +274,12 @@ Answer doubt_about_absence(const std::vector<Answer>& answers) {
       "guest. Wait for it, declare it dead, or take it out of the hosts file");
 }
 
+Answer finding_in(std::vector<Answer> answers) {
+  auto best = std::ranges::find_if(answers, has_subject);
+  if (best == answers.end()) best = std::ranges::find_if(answers, &Answer::has_error);
+  return best == answers.end() ? doubt_about_absence(answers) : std::move(*best);
+}
+
 std::set<const api::Vm*> lesser_twins_in(const std::vector<Answer>& answers) {
   // A guest is being deleted only once every cell knows that.
   const auto rank = [](const api::Vm* vm) {

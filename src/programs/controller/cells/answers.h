@@ -31,6 +31,9 @@ bool has_subject(const Answer& answer);
 // Takes every cell's answer about a guest that none of them has. The result has an error if the
 // guest may exist all the same.
 Answer doubt_about_absence(const std::vector<Answer>& answers);
+// Takes the cells' answers about one host, guest or migration. Gives the first that has it. If none
+// has, gives an error if any cell failed or is in doubt, and otherwise an empty answer.
+Answer finding_in(std::vector<Answer> answers);
 // The hosts that may have guests or moves which these lists lack.
 std::vector<std::string> unheard_hosts_in(const std::vector<Answer>& answers);
 
