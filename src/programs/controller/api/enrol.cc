@@ -38,12 +38,15 @@ Result<api::EnrolRequest> parse_enrol_request(std::string_view body) {
 class Enrolment : public std::enable_shared_from_this<Enrolment> {
  public:
   Enrolment(CallPtr call, api::EnrolRequest request)
-      : call_(std::move(call)), request_(std::move(request)) {}
+      : call_(std::move(call)),
+        request_(std::move(request)),
+        receipt_(request_.dry_run() ? "" : call_->question_for({}).receipt()) {}
 
   // A survey has the hosts count their domains afresh, so that one which has just started is seen.
   void start() {
     Question survey;
-    survey.set_receipt(receipt());
+    survey.set_receipt(receipt_);
+    survey.set_is_provisional(true);
     api::JobRequest& which = *survey.mutable_survey()->mutable_request();
     if (request_.after().empty()) which.add_hosts(request_.hosts());
     which.set_selector(request_.selector());
@@ -52,10 +55,6 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
   }
 
  private:
-  std::string receipt() const {
-    return request_.dry_run() ? "" : call_->question_for({}).receipt();
-  }
-
   void take_survey(const std::vector<Answer>& answers) {
     for (const Answer& answer : answers) {
       if (!answer.has_receipt()) continue;
@@ -63,7 +62,9 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     }
     const auto away = std::ranges::find_if(answers, is_unavailable);
     if (away != answers.end()) return void(call_->failed(*away));
-    if (!answers.empty()) keeper_ = answers[0].cell();
+    if (!answers.empty()) {
+      keeper_ = answers[std::hash<std::string>{}(receipt_) % answers.size()].cell();
+    }
     find_hosts();
   }
 
@@ -81,23 +82,37 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     if (request_.hosts() == "all") return list_hosts("");
     Question question;
     question.set_host(request_.hosts());
+    question.set_is_provisional(true);
     call_->parts.leaders.find(question, [this, self = shared_from_this()](const Answer& found) {
       if (call_->failed(found)) return;
-      names_a_host_ = !found.hosts().empty();
-      list_hosts(names_a_host_ ? found.hosts(0).rack() : request_.hosts());
+      found.hosts().empty() ? list_hosts(request_.hosts()) : list_named_host(found.cell());
     });
   }
 
-  void list_hosts(const std::string& rack) {
+  Question page_of_hosts() const {
     Question question;
     Question::List& list = *question.mutable_hosts();
     list.set_after(request_.after());
     list.set_limit(kHostsOfAPage + 1);
-    list.set_rack(rack);
     list.set_readiness(request_.dry_run());
     list.set_selector(request_.selector());
+    return question;
+  }
+
+  void list_hosts(const std::string& rack) {
+    Question question = page_of_hosts();
+    question.mutable_hosts()->set_rack(rack);
     call_->parts.leaders.ask_all(question,
                                  std::bind_front(&Enrolment::take_hosts, shared_from_this()));
+  }
+
+  void list_named_host(const std::string& cell) {
+    names_a_host_ = true;
+    Question question = page_of_hosts();
+    question.set_cell(cell);
+    question.mutable_hosts()->set_host(request_.hosts());
+    call_->parts.leaders.ask_each({question},
+                                  std::bind_front(&Enrolment::take_hosts, shared_from_this()));
   }
 
   void take_hosts(const std::vector<Answer>& answers) {
@@ -112,20 +127,14 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
         if (id > request_.after()) hosts.emplace(id, nullptr);
       }
     }
-    if (hosts.empty() && request_.after().empty()) return call_->refuse(422, "no host matches");
-    const bool is_on_this_page =
-        request_.hosts() > request_.after() &&
-        (hosts.size() <= kHostsOfAPage ||
-         request_.hosts() <= std::next(hosts.begin(), kHostsOfAPage - 1)->first);
-    if (names_a_host_ && is_on_this_page && !hosts.contains(request_.hosts())) {
+    if (hosts.empty() && names_a_host_ && request_.hosts() > request_.after()) {
       return call_->refuse(422, request_.hosts() + " does not match " + request_.selector());
     }
+    if (hosts.empty() && request_.after().empty()) return call_->refuse(422, "no host matches");
     size_t seen = 0;
     for (const auto& [id, host] : hosts) {
-      if (!names_a_host_ || id == request_.hosts()) {
-        host != nullptr ? enrol_on(*host)
-                        : add_error(id, "has never been heard, so its labels are not known");
-      }
+      host != nullptr ? enrol_on(*host)
+                      : add_error(id, "has never been heard, so its labels are not known");
       ++seen;
       const bool has_made_enough = !request_.dry_run() && items_.size() >= kDomainsOfAPage;
       if (seen < hosts.size() && (seen == kHostsOfAPage || has_made_enough)) {
@@ -214,7 +223,7 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
   void respond_if_done() {
     if (awaited_ > 0) return;
     // A page that is nothing but refusals of hosts or names has not been carried out.
-    const bool is_kept = !receipt().empty() && !keeper_.empty() && (has_acted_ || items_.empty());
+    const bool is_kept = !receipt_.empty() && !keeper_.empty() && (has_acted_ || items_.empty());
     json::object page{{"items", std::move(items_)}};
     if (!next_.empty()) page["next"] = next_;
     if (!is_kept) return call_->respond(200, page);
@@ -222,7 +231,7 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
     if (!unsure_.empty()) kept["unsure"] = std::move(unsure_);
     // The guests have been made, so the answer is true even if it can't be kept.
     Question keep;
-    keep.set_receipt(receipt());
+    keep.set_receipt(receipt_);
     keep.set_keep_page(json::serialize(kept));
     call_->expect(200, keep);
     call_->parts.leaders.ask(keeper_, keep, [call = call_, page](const Answer& answer) {
@@ -233,6 +242,7 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
 
   const CallPtr call_;
   const api::EnrolRequest request_;
+  const std::string receipt_;  // empty if the request has no key, or is a dry run
   bool names_a_host_ = false;
   json::array items_;
   json::array unsure_;  // the creations that got no answer

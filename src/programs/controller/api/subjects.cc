@@ -104,6 +104,8 @@ void take_guest(const CallPtr& call, const OnAnswer& on_found, const std::vector
 void find_subject(const CallPtr& call, const OnAnswer& on_found) {
   Question search;
   search.set_receipt(call->question_for({}).receipt());
+  // The command's own answer waits for the store. A deletion may be refused for what is found here.
+  search.set_is_provisional(call->request.method == "POST");
   if (call->request.target.path.starts_with("/v1/vms/")) {
     search.set_vm(call->id);
     search.set_spares_claims(true);

@@ -36,7 +36,8 @@ class Leaders {
   // Like ask_all(), for a page of hosts, guests, migrations or a job's waiting guests. The answers
   // have every item of the page, but a cell may leave out those that come too late for it.
   void ask_for_page(Question question, OnAnswers on_answers);
-  // Looks for one host, guest or migration; see finding_in().
+  // Looks for one host, guest or migration; see finding_in(). It looks for a host first in the cell
+  // that the hosts file names.
   void find(const Question& question, OnAnswer on_answer);
 
   // A question with a fence needs a fresh reading of its leader's clock. Call this a round trip
@@ -60,6 +61,7 @@ class Leaders {
     uint64_t term = 0;
   };
 
+  void find_in(std::vector<Question> questions, std::vector<Answer> earlier, OnAnswer on_answer);
   void read_clock(const std::string& cell, OnAnswer on_read);
   void ask_by_its_clock(const std::string& cell, Term term, Question question, OnAnswer on_answer);
   void ask_by(const ClockReading& clock, const std::string& cell, Question question,
