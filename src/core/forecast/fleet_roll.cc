@@ -12,6 +12,8 @@ constexpr Duration kClaimIntervalPerCell = 50ms;
 // While no cell is refused, a step may last for this share of a move, so that more cells work in
 // it.
 constexpr double kLongestStepInMoves = 0.04;
+// The canary's cell runs for this long at a time, until the others can begin beside it.
+constexpr Duration kStepOfATrial = 10min;
 
 struct Part {
   const CellLayout& layout;
@@ -75,7 +77,7 @@ class FleetRoll {
 
   std::vector<Tally> run() {
     while (!std::ranges::all_of(parts_, &Part::has_ended)) {
-      begin_those_due();
+      const bool is_on_trial = begin_those_due();
       std::vector<Part*> running;
       for (Part& part : parts_) {
         if (part.roll && !part.has_ended()) running.push_back(&part);
@@ -83,7 +85,10 @@ class FleetRoll {
       if (keeps_in_step_) {
         step(running);
       } else {
-        in_parallel(running, [](Part& part) { part.roll->run_until(Duration::max()); });
+        in_parallel(running, [is_on_trial](Part& part) {
+          part.roll->run_until(is_on_trial ? part.roll->next_event() + kStepOfATrial
+                                           : Duration::max());
+        });
       }
     }
     std::vector<Tally> tallies;
@@ -97,8 +102,8 @@ class FleetRoll {
   }
 
  private:
-  // Cells try the canary in turn until it has passed in one.
-  void begin_those_due() {
+  // Cells try the canary in turn until it has passed in one. Returns whether one is trying it.
+  bool begin_those_due() {
     bool on_trial = inventory_.canary_hosts() > 0 && inventory_.evacuate().empty();
     Duration earliest{};
     Duration round{};
@@ -116,11 +121,12 @@ class FleetRoll {
       }
       if (!on_trial) continue;
       const std::optional<double> passed_s = part.roll->tally().canary_passed_s;
-      if (!passed_s && !part.has_ended()) return;
+      if (!passed_s && !part.has_ended()) return true;
       on_trial = !passed_s;
       round = from_seconds(passed_s.value_or(0));
       earliest = passed_s ? part.began + round : part.ended();
     }
+    return false;
   }
 
   void begin(size_t index, Duration time, bool has_canary) {
