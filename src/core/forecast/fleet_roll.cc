@@ -4,6 +4,8 @@
 #include <mutex>
 #include <thread>
 
+#include "core/forecast/budget_shares.h"
+
 namespace ferry::forecast {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr Duration kClaimIntervalPerCell = 50ms;
 // While no cell is refused, a step may last for this share of a move, so that more cells work in
 // it.
 constexpr double kLongestStepInMoves = 0.04;
+// With shares, a step lasts up to this many harmless delays. A host waits for about half of one
+// step before its first move, and only if its cell has none of the places.
+constexpr int kLongestStepInDelays = 4;
 // The canary's cell runs for this long at a time, until the others can begin beside it.
 constexpr Duration kStepOfATrial = 10min;
 
@@ -69,10 +74,20 @@ class FleetRoll {
         if (guest.is_in_job) bytes += guest.spec.pages() * kPageBytes;
       }
     }
-    const double move_s =
-        bytes / std::max(guests_, 1.0) / figures.bytes_per_s(inventory.host_link_mbit());
-    long_step_ =
-        from_seconds(std::min(kLongestStepInMoves * move_s, to_seconds(harmless_delay(inventory))));
+    move_s_ = bytes / std::max(guests_, 1.0) / figures.bytes_per_s(inventory.host_link_mbit());
+    const auto is_large = [&](const CellLayout& cell) {
+      return runs_side_by_side(cell, inventory);
+    };
+    if (std::ranges::none_of(cells, is_large)) {
+      step_ = step_without_refusals();
+      return;
+    }
+    shares_.emplace();
+    for (const CellLayout& cell : cells) {
+      for (const CellLayout::Guest& guest : cell.guests) {
+        shares_->add_guest(fleet::treatment_of(inventory.rules(), guest.spec));
+      }
+    }
   }
 
   std::vector<Tally> run() {
@@ -142,12 +157,13 @@ class FleetRoll {
         });
   }
 
-  // Brings every cell to one time, just after the next event, and settles their claims.
+  // Brings every cell to one time, just after the next event, and gives out places in the budgets.
   void step(std::vector<Part*> running) {
     const auto next_event = [](const Part* part) { return part->began + part->roll->next_event(); };
-    const Duration until = next_event(std::ranges::min(running, {}, next_event)) +
-                           std::max<Duration>(kClaimIntervalPerCell * std::ssize(parts_),
-                                              is_any_refused_ ? 0s : long_step_);
+    const Duration length = std::max<Duration>(kClaimIntervalPerCell * std::ssize(parts_), step_);
+    // A cell that has only just begun may be behind the others.
+    const Duration until = reached_ =
+        std::max(reached_, next_event(std::ranges::min(running, {}, next_event)) + length);
     const auto advance = [&](Part& part) { part.roll->run_until(until - part.began); };
     std::vector<Part*> busy;
     for (Part* part : running) {
@@ -157,11 +173,41 @@ class FleetRoll {
 
     std::erase_if(running, [](const Part* part) { return part->has_ended(); });
     std::ranges::shuffle(running, random_);
-    is_any_refused_ = false;
+    step_ = shares_ ? deal_shares(running) : settle_claims(running);
+  }
+
+  // These two return how long the next step may be.
+  Duration deal_shares(const std::vector<Part*>& running) {
+    std::vector<BudgetShares::Use> uses;
+    size_t moves = 0;
+    for (const Part* part : running) {
+      BudgetShares::Use& use = uses.emplace_back();
+      use.cell = static_cast<size_t>(part - parts_.data());
+      const api::BudgetPlaces held = part->roll->held_places();
+      for (const auto& [group, places] : held.places()) use.moving[group] = places;
+      use.awaited = part->roll->take_awaited_places();
+      moves += part->roll->moves_in_flight();
+      for (const auto& [group, guests] : use.awaited) moves += guests;
+    }
+    for (const BudgetShares::Share& share : shares_->deal(uses)) {
+      parts_[share.cell].roll->set_share(share.group, share.places);
+    }
+    if (running.size() < 2) return Duration();
+    return std::min<Duration>(shares_->slack(move_s_, moves) / 2,
+                              kLongestStepInDelays * harmless_delay(inventory_));
+  }
+
+  Duration settle_claims(const std::vector<Part*>& running) const {
+    bool is_any_refused = false;
     for (const Part* claimant : running) {
-      is_any_refused_ |=
+      is_any_refused |=
           !claimant->roll->claim_places([&] { return held_by_others(running, claimant); });
     }
+    return is_any_refused ? Duration() : step_without_refusals();
+  }
+
+  Duration step_without_refusals() const {
+    return std::min(from_seconds(kLongestStepInMoves * move_s_), harmless_delay(inventory_));
   }
 
   static api::BudgetPlaces held_by_others(const std::vector<Part*>& running, const Part* claimant) {
@@ -182,8 +228,10 @@ class FleetRoll {
   const bool keeps_in_step_;
   std::mt19937_64 random_;
   std::vector<Part> parts_;
-  Duration long_step_{};
-  bool is_any_refused_ = false;  // in the last step
+  std::optional<BudgetShares> shares_;  // none if each leader claims its places
+  double move_s_ = 0;                   // on average
+  Duration step_{};
+  Duration reached_{};
   double racks_ = 0;
   double guests_ = 0;
   std::mutex mutex_;

@@ -242,6 +242,19 @@ TEST(Forecast, CellsThatShareABudgetStillWaitForTheCanary) {
   EXPECT_NEAR(with_budget, seconds_of(roll) + 100, 35);
 }
 
+// Cells of this size are given shares of a budget.
+TEST(Forecast, LargeCellsKeepToABudgetAndLoseLittleToOneThatIsLoose) {
+  const std::string roll = R"(host_link_mbit: 800 patch_s: 1000
+      sketch { cells: 2 racks_per_cell: 5 hosts_per_rack: 20 host_memory_mib: 4096
+               empty_percent: 10 guests { count: 200 memory_mib: 1024 } } )";
+  const Forecast tight =
+      predict_text(roll + "rules { budgets { name: 'b' max_moving: 1 } }").value();
+  EXPECT_TRUE(tight.fits());
+  EXPECT_EQ(tight.peak_in_flight(), 1u);
+  const double loose_s = seconds_of(roll + "rules { budgets { name: 'b' max_moving: 150 } }");
+  EXPECT_NEAR(loose_s / seconds_of(roll), 1, 0.1);
+}
+
 // The third cell begins a round later, of a patch, a move and a soak, so no two moves meet.
 TEST(Forecast, OneCanaryOpensOnlyOneMoreCell) {
   const std::string roll = three_cells() + "patch_s: 1000 max_hosts_down: 3 ";

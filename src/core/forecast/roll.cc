@@ -104,6 +104,17 @@ class Roll : public CellRoll {
     return got_any;
   }
 
+  fleet::Places take_awaited_places() override {
+    note_awaited_places();
+    return std::exchange(awaited_places_, {});
+  }
+
+  void set_share(const std::string& group, uint32_t places) override {
+    if (hosts_.leader().set_budget_share(group, places)) call_leader(now());
+  }
+
+  size_t moves_in_flight() const override { return flights_.size(); }
+
  private:
   struct GuestAccount {
     double moves = 0;
@@ -208,6 +219,13 @@ class Roll : public CellRoll {
     return time - (cell_.begins_at + scheduler_.elapsed() + (time - now())) % slot_;
   }
 
+  // Only a plan that takes new hosts sees a canary's guests wait, and a shorter one may follow it.
+  void note_awaited_places() {
+    for (const auto& [group, guests] : hosts_.leader().awaited_places()) {
+      awaited_places_[group] = std::max(awaited_places_[group], guests);
+    }
+  }
+
   void call_for_wave() {
     wave_due_at_ = now();
     call_leader(now());
@@ -224,6 +242,7 @@ class Roll : public CellRoll {
       leader_due_at_ = Time::max();
       choose_scope();
       Time wanted = hosts_.exchange(now());
+      if (cell_.shares_a_budget) note_awaited_places();
       wanted = std::max(wanted, flights_.empty() ? now() : start_of_slot(now() + slot_));
       call_leader(std::min(wanted, start_of_slot(now() + idle_interval_)));
     });
@@ -358,8 +377,7 @@ class Roll : public CellRoll {
   const Figures& figures_;
   const std::function<void()> on_moved_;
   const Duration slot_ = harmless_delay(inventory_);
-  const bool keeps_to_slots_ = slot_ > 0s &&
-                               cell_.shares_a_budget&& cell_.hosts.size() >= kHostsWorthAThread;
+  const bool keeps_to_slots_ = runs_side_by_side(cell_, inventory_);
   const Duration idle_interval_ = std::max(kIdleInterval, keeps_to_slots_ ? 2 * slot_ : 0s);
   // Draws only switch reboots, so that every variant of a job meets the same ones.
   std::mt19937_64 reboot_draws_;
@@ -370,6 +388,7 @@ class Roll : public CellRoll {
 
   Time leader_due_at_ = Time::max();
   Time wave_due_at_;
+  fleet::Places awaited_places_;
   std::map<Index, Flight> flights_;   // oldest first
   std::map<Index, Index> flight_of_;  // for each guest that has one
   Index next_flight_ = 0;
@@ -386,6 +405,11 @@ class Roll : public CellRoll {
 
 Duration harmless_delay(const Inventory& inventory) {
   return inventory.evacuate().empty() ? from_seconds(inventory.patch_s() / 100) : 0s;
+}
+
+bool runs_side_by_side(const CellLayout& cell, const Inventory& inventory) {
+  return harmless_delay(inventory) > 0s && cell.shares_a_budget &&
+         cell.hosts.size() >= kHostsWorthAThread;
 }
 
 std::unique_ptr<CellRoll> CellRoll::begin(CellLayout cell, const Inventory& inventory,

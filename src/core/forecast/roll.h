@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "core/fleet/model/rules.h"
 #include "core/forecast/cells.h"
 #include "core/forecast/figures.h"
 
@@ -36,6 +37,9 @@ struct Tally {
 // A hundredth of a patch's time. To put a step off for so long lengthens a roll by a few percent at
 // most.
 Duration harmless_delay(const Inventory& inventory);
+// Whether the cell shares a budget in a roll, and is large enough that to run it beside others is
+// worth such delays.
+bool runs_side_by_side(const CellLayout& cell, const Inventory& inventory);
 
 // One cell's part of the job, run by the real leader under fake time. Times count from its start.
 class CellRoll {
@@ -59,6 +63,12 @@ class CellRoll {
   // Lets its leader take the places that it waits for, as far as other cells leave any.
   // Returns false if it waits for some, and got none.
   virtual bool claim_places(const std::function<api::BudgetPlaces()>& held_elsewhere) = 0;
+
+  // In place of claims (budget_shares.h). For each group, the first gives the most guests that have
+  // waited in any plan since its last call.
+  virtual fleet::Places take_awaited_places() = 0;
+  virtual void set_share(const std::string& group, uint32_t places) = 0;
+  virtual size_t moves_in_flight() const = 0;
 };
 
 }  // namespace ferry::forecast
