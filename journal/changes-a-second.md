@@ -37,9 +37,51 @@ The first batches of receipts could [store a receipt before its change](bugs/api
 [An experiment](experiments/changes-with-fewer-waits.patch) let every "no such guest" skip the cell's write. That is wrong if the write erases that guest, or is the first to account for a host, since the next leader could contradict it.
 So a leader keeps the names that the store has, and what the store would say of unheard hosts. It answers at once only if both agree with its memory.
 
-## What stands in the way of 2,000 a second and 40 ms
-The rate is the clients divided by a change's latency, so 256 clients need 128 ms, and take about 300. A creation still makes three writes in a row, each with a second member's confirmation: its reservation, its record and its audit entry.
-By the code, and not by a profile, these are next:
+## What then stood in the way of 2,000 a second and 40 ms
+The rate is the clients divided by a change's latency, so 256 clients need 128 ms, and take about 300. A creation still made three writes in a row, each with a second member's confirmation: its reservation, its record and its audit entry.
+By the code, and not by a profile, these were next:
 1. Controllers race to append to one list of events, and each try is a read and a write. The answer waits for that. To answer sooner, the cell's write must carry the outcome, and reads of events must wait for what cells still owe. The same experiment skipped this wait too, and a lone creation took 78 ms in place of 139, on eight shared cores.
 2. A lasting key for each name, in the cell's own transaction, would replace the reservation, both searches and the release. It needs a rebuild after restores and upgrades.
 3. Requests by name still ask every cell.
+
+## One write for each change
+**None of this section is measured yet, and it was written without a compiler.** Each step is a commit of its own, so that its gain can be.
+
+| a lone creation in 12 cells, counted from the code | writes before the answer | questions to cells, besides clocks |
+| --- | --- | --- |
+| before | 3 in a row, and the release beside the last | 36 |
+| the audit entry goes with the change | 3, the release being the last | 36 |
+| names are claimed | 1 | 13 |
+
+So the first step should show in labels and enrolments, and in creations only with the second. A write and its confirmation take about 18 ms, and the client and three rounds of questions 12 ms.
+That makes 30 ms, and up to 18 more if the cell has a write under way. A label also waits for its host's disk.
+
+### The audit entry
+The API gives the leader the entry as it will be if the command succeeds. The leader puts a write's entries under one key outside its records, in the transaction that decides that write.
+Every controller reads those keys with the list of events, and erases them in the transaction that lists them. A read of events does that first.
+- **Not a note that the leader lists later.** A reader would have to ask every cell what it owes, and would fail during any election. Entries of two cells could also change places.
+- **Not one elected appender.** It would add a failover to every read of events. Controllers still race, but no single change waits for that, and each tries about seven times a second.
+- A refusal's entry waits up to 0.15 s at its controller, and another controller could list a later change first. So while one waits, that controller answers in the old way.
+- Jobs answer in the old way too. Their outcome is not one cell's to know.
+- An entry may now say `accepted` though its client got 503. That was so before if an answer was lost on its way to the client, and the change is stored in both cases.
+- etcd keeps erased keys in its index for up to a minute, and each read of the prefix walks them: about 30,000 under full load. We don't know what that costs.
+
+### Claims to names
+[The header](../src/core/requests/name_claims.h) has the argument, and [a test](../src/core/requests/name_races_test.cc) races both kinds of request in four cells, with lost messages, lost writes, elections and misread clocks.
+That test models the API's steps. The simulator still has one cell, so the real sequence runs only in `names_race_under_a_failing_store`.
+- **Not a lasting key for each name,** though only that would spare the contests. Hosts are the truth about guests, so a name can appear in a cell by a report, a restore or a host's change of cell, and the keys would be a second truth to rebuild.
+  A failed condition in a cell's transaction would also have to undo a creation that the leader has already decided, along with the rest of that write.
+- **Not claiming and contesting in one round.** A contest that comes before the claim would have to leave a mark, and an election loses marks.
+- **No priorities and no release.** We first let the cell with the lower name win, which needs a release on every path that fails, and a time after which a claim yields. Ending any rival's claim needs neither.
+- **The 0.1 s without claims after a search or an election.** We first had the contested cell add that margin. But its next leader may be of 0.4, and would not.
+- It rests on the lease, as the search did: a deposed leader must not answer. It also shares an old gap, which is now a little wider: a controller that has yet to hear of a brand-new cell does not ask it.
+  A reservation covered that while the two requests overlapped. A cell must be listed, elected and reached by a host within one controller's last heartbeat for that to matter.
+
+### Fewer waits and packets
+A change finds its subject without waiting for the cell's write, since no client sees that answer. A deletion still waits. A host is looked for in its own cell first.
+An enrolment of one host lists only that host, and receipts are spread over the cells. Questions and answers for one controller share a write to the socket.
+
+### What still grows with the fleet
+- A creation and a request by a guest's name ask every cell, and so does an enrolment's search for its receipt.
+- Every controller still polls every cell for jobs and status, and keeps every event. With three controllers and 12 cells that is about 150 questions a second, so it was left.
+  The news of a held roll travels that way, and one watcher for the fleet would put a failover in its path.

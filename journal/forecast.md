@@ -105,7 +105,7 @@ The model has stall grow in step with a guest's size. [One zipf guest](experimen
 | 16 | 42,937 | 49.5 | 12.3 | 672 | 0.166 | 0.050 |
 
 ## Cells that share a budget
-A listed fleet of 6,000 hosts with labels and a budget took 5.5 minutes, and the aim was one. **It is still missed** ([figures](../docs/scale.md#the-weekend-simulated)).
+A listed fleet of 6,000 hosts with labels and a budget took 5.5 minutes, and the aim was one. **The changes here missed it:** after 75 s, a third to two thirds of the guests had moved.
 Such cells keep in step, so mostly only one works at a time, and each move costs two plans: one to find that it needs a place, and one to use the place. Planning was 91% of the profile.
 
 | change | what we saw, on a very busy machine |
@@ -119,6 +119,24 @@ Our first form of that last change held a canary for four hours. Only a full pla
 
 The weekend's forecasts are up to 2% longer than at `dcd9738`, though the planner has changed too. What is left is about 7,000 short plans for each cell, each of which still examines all 500 hosts.
 A leader that looked only at the hosts that have changed would cure that, and would help real controllers too.
+
+## Shares of a budget
+**Not yet measured, and written without a compiler.** The aim is 30 s for 6,000 hosts.
+
+Without a budget, the canary's cell ran alone to its very end before the others began, so the 22 s were two cells' time in a row. It now runs alone only until the canary has passed. That should change no forecast.
+
+With a budget, a large roll's cells now [hold shares](../src/core/forecast/budget_shares.h) of the places for a whole step. A cell keeps a place until another waits for it, so most moves cost one plan and no claim.
+A step lasts half the time for which the tightest budget's places would lie idle anyway, and at most 4% of a patch's time. Where a budget sets the pace, steps are as short as before, so that case stays slow.
+We expect forecasts about 1% longer, since a host may wait for part of a step before its first move. To check that, compare `hours` from `bench.control_plane.plan --cells 3` before and after, for each budget.
+
+| only argued | why not |
+| --- | --- |
+| Cells run freely, and book places in one ledger | The forecast would depend on the threads' timing. |
+| Each cell takes any place that was free at the step's start | A budget could be exceeded, so a forecast could be too short. |
+| Steps of one slot, which is 27 s | Nearly every step has one cell's full plan of 6 ms, and 5,000 of those are 30 s by themselves. |
+| A leader that looks only at hosts that have changed | It would help real controllers too, but touches every rule of the planner. |
+
+Small cells and evacuations still settle the real leader's claims.
 
 ## Whole handovers
 A hybrid move goes whole if what its passes leave can be sent within `whole_handover_ms` at its present speed. The model leaves out the two round trips and a real VM's device state, which a source also counts.
