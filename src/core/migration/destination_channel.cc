@@ -18,6 +18,9 @@ constexpr Duration kTimeToNextFault = 1s;
 // After a quicker one, a guest that waits for no page may as well get its first on a bulk lane.
 constexpr Duration kSlowHandshake = 250ms;
 
+// On a shorter one, the lanes that the link's speed calls for have buffers enough.
+constexpr Duration kRoundTripForMoreLanes = 5ms;
+
 constexpr std::string_view kNoBulkLane = "a bulk lane did not connect";
 constexpr uint32_t kBulkFailuresToLeave = 2;
 
@@ -112,6 +115,7 @@ void Destination::on_lane_connected(LaneId lane, Time now, Duration round_trip) 
   if (!is_current(lane) || lane.index != kUrgentLane || has_lane(kUrgentLane)) return;
   finder_.on_dial_connected(now);
   set_round_trip(round_trip);
+  if (!early_lanes_ && !path().is_forwarded()) choose_lanes(round_trip);
   if (patience().is_long_path()) {
     patience().expect_congestion(now);
     // With no vCPU waiting, the first page needs a bulk lane, whose round trips must not add to
@@ -123,6 +127,14 @@ void Destination::on_lane_connected(LaneId lane, Time now, Duration round_trip) 
   }
   channel_ =
       Dialing{.give_up_at = now + patience().silence_limit(now), .since = now, .connected = true};
+}
+
+// A socket's buffer limits what one lane has in flight, so a far path needs more of them.
+void Destination::choose_lanes(Duration round_trip) {
+  const uint64_t worth = image_pages() / transport::kPagesWorthALane;
+  const uint64_t needed =
+      round_trip < kRoundTripForMoreLanes ? 0 : budget_.lanes_to_fill(round_trip);
+  lanes_ = direct_lanes_ = std::max<uint32_t>(near_lanes_, 1 + std::min(worth, needed));
 }
 
 void Destination::on_lane_up(LaneId lane, Time now, size_t segment_bytes) {

@@ -31,6 +31,83 @@ TEST(DestinationChannel, DialsAgainAtOnceIfABulkLaneNeverConnects) {
   EXPECT_NE(destination.deadline(), Time::max());
 }
 
+// A destination with a made-up source, on a host whose budget it shares.
+struct Arrival {
+  Arrival(transport::Budget& budget, uint64_t pages, Duration round_trip) {
+    Destination::prepare(record, testing::Pair::order_for(pages, wire::HYBRID), 1,
+                         std::string(wire::kProofBytes, 's'));
+    destination.emplace(record, PageSet(pages), PageSet(pages), 2, Settings{}, now, nullptr,
+                        &budget);
+    destination->on_prepared();
+    destination->poll(now);
+    destination->on_lane_connected({Epoch(1)}, now, round_trip);
+    destination->on_lane_up({Epoch(1)}, now);
+    wire::LaneMessage welcome;
+    welcome.mutable_welcome()->set_agreed(true);
+    for (const Effect& effect : hear(welcome)) {
+      const auto* dial = std::get_if<Dial>(&effect);
+      if (dial == nullptr) continue;
+      destination->on_lane_up(dial->lane, now);
+      ++bulk_lanes;
+    }
+  }
+
+  Effects hear(const wire::LaneMessage& message) {
+    EXPECT_FALSE(destination->on_frame({Epoch(1)}, {Epoch(1), message}, now));
+    return destination->poll(now);
+  }
+
+  std::optional<wire::Fetch> first_fetch() {
+    wire::LaneMessage proceed;
+    proceed.mutable_proceed()->set_data_pages(1000);
+    for (const Effect& effect : hear(proceed)) {
+      const auto* send = std::get_if<Send>(&effect);
+      if (send != nullptr && send->message.has_fetch()) return send->message.fetch();
+    }
+    return std::nullopt;
+  }
+
+  const Time now{1000s};
+  DestinationRecord record{};
+  std::optional<Destination> destination;
+  uint32_t bulk_lanes = 0;
+};
+
+TEST(DestinationChannel, DialsTheLanesThatItTakesToFillAFarPath) {
+  const auto lanes = [](uint32_t link_mbit, uint64_t mib, Duration round_trip) {
+    transport::Budget budget(link_mbit);
+    return Arrival(budget, mib * kMiB / kPageBytes, round_trip).bulk_lanes;
+  };
+  EXPECT_EQ(lanes(1000, 2048, 1ms), 2);
+  EXPECT_EQ(lanes(1000, 2048, 60ms), 4);
+  EXPECT_EQ(lanes(1000, 2048, 150ms), 8);
+  EXPECT_EQ(lanes(100, 2048, 150ms), 2);
+  EXPECT_EQ(lanes(1000, 64, 150ms), 2) << "so small a guest is not worth more handshakes";
+}
+
+TEST(DestinationChannel, APrecopyTellsItsSourceOfAGuestThatIsSplitHere) {
+  for (const Duration ago : {0s, 2s}) {
+    transport::Budget budget;
+    Arrival arrival(budget, 4096, 1ms);
+    budget.on_split_guest(arrival.now - ago);
+    const std::optional<wire::Fetch> fetch = arrival.first_fetch();
+    ASSERT_TRUE(fetch);
+    EXPECT_EQ(fetch.value_or(wire::Fetch{}).beside_faults(), ago == 0s);
+  }
+}
+
+TEST(DestinationChannel, BothEndsOfASplitGuestTellTheirHosts) {
+  testing::Pair pair(testing::Pair::order_for(4096, wire::HYBRID));
+  ASSERT_TRUE(pair.run_until([](const testing::Packet& packet) { return !packet.pages.empty(); }));
+  EXPECT_FALSE(pair.source_budget->has_split_guest(pair.now));
+  EXPECT_FALSE(pair.destination_budget->has_split_guest(pair.now));
+  ASSERT_TRUE(pair.run_until([](const testing::Packet& packet) {
+    return packet.message.has_pages() && packet.message.pages().synced_to() > 0;
+  }));
+  EXPECT_TRUE(pair.source_budget->has_split_guest(pair.now));
+  EXPECT_TRUE(pair.destination_budget->has_split_guest(pair.now));
+}
+
 TEST(DestinationChannel, BothEndsWaitLongerWhileEitherIsOverworked) {
   for (const wire::Role role : {wire::SOURCE, wire::DESTINATION}) {
     testing::Pair pair(testing::Pair::order_for(4096));

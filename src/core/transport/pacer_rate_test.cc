@@ -334,6 +334,36 @@ TEST(PacerRate, ACrowdIsNeverLeftToTcp) {
   EXPECT_FALSE(is_left_to_tcp(4, 150ms));
 }
 
+TEST(PacerRate, ACrowdsMoveClimbsOnAFarPath) {
+  Host host(19);
+  EXPECT_GT(run_on_a_long_path(host, 8s, 150ms, 150ms), 10e6);
+}
+
+TEST(PacerRate, AFlowBehindADeepQueueLeavesTheLinkRoomToDrainIt) {
+  constexpr double kLink = 200e6 / 8;
+  Budget budget(200);
+  Pacer pacer(budget, "destination");
+  Time now{1000s};
+  pacer.start(now);
+  for (int ms = 0; ms < 2000; ++ms) deliver(pacer, now, 0.8 * kLink, 400ms);
+  ASSERT_EQ(pacer.lane_pace(1, now).fresh_starts, 1);
+  EXPECT_GT(pacer.lane_rate(1), 0.8 * kLink);
+  EXPECT_LT(pacer.lane_rate(1), 0.9 * kLink);
+}
+
+TEST(PacerRate, AFarPathHasALaneForWhatEachSocketHolds) {
+  const auto lanes_at = [](uint64_t rate) {
+    Host host;
+    for (int ms = 0; ms < 3000; ++ms) {
+      host.now += 1ms;
+      host.pacer.on_sample(1, {rate / 1000, 0, 150ms, 150ms}, host.now);
+    }
+    return host.pacer.lanes(8);
+  };
+  EXPECT_EQ(lanes_at(5'000'000), 2);
+  EXPECT_EQ(lanes_at(118'000'000), 8);
+}
+
 TEST(PacerRate, AThinLinksQueueDoesNotLeaveAFlowToTcp) {
   Host host;
   for (int answer = 0; answer < 100; ++answer) {
