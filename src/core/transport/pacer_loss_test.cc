@@ -137,6 +137,17 @@ TEST(PacerByLoss, KeepsToTheHostsLink) {
   EXPECT_LT(rate, kLink);
 }
 
+// A lane would send a longer backlog faster than its pace.
+TEST(PacerByLoss, AsksForLittleAtASlowPace) {
+  constexpr double kLink = 20e6 / 8;
+  Move move(20);
+  for (int ms = 0; ms < 2000; ++ms) {
+    move.pacer.on_answer(2400, move.now);
+    move.run(1ms, {2 * kLink});
+  }
+  EXPECT_LT(move.pacer.window_pages() * kPageBytes, 0.15 * kLink);
+}
+
 TEST(PacerByLoss, YieldsOnlyWhileAGuestIsSplitOnItsOwnHost) {
   Move move;
   EXPECT_FALSE(move.yields());
