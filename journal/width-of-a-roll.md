@@ -76,7 +76,7 @@ A rack of hosts at a quarter of the speed was emptied in 64 s instead of 93, und
 
 - **The full cell takes half the time,** and each guest loses about 1 ms more. Its three seeds ran side by side, with six moves of single guests. The old version's also had six Linux VMs beside them for a while, and took as long as it had before.
 - **The main job gains nothing,** as forecast. The first three of its six hybrid runs were in turns in which the cores waited 90 to 220 s in all for the machine's host, against under 20 s later, and the very first touched fresh memory. So only the last pair compares CPU fairly.
-- **Post-copy was worse,** in one run each. The worst guest's 25.2 s is as long as the switch's reboot, so that outage probably caught split guests in one run and not in the other. Earlier runs of the old code reached a mean of 1.34 s. More runs must settle it.
+- **Post-copy was worse,** in one run each. The worst guest's 25.2 s is as long as the switch's reboot, so that outage probably caught split guests in one run and not in the other. Earlier runs of the old code reached a mean of 1.34 s. [Three more runs of each](precopy-by-loss.md#post-copy-is-no-worse) showed no regression.
 - **`real-bytes-on-one` gains nothing,** in one run each. It empties 13.5 hosts at once where 27 could send, just as before, with half of the cores idle or more. Its aborts are under 2% in both versions, so it does not show the 11% of many machines.
 
 ## Not built

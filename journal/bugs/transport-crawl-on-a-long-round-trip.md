@@ -54,7 +54,7 @@ An independent review found that the fix, as first made, harmed crowds. All of t
 
 So a host with more than four moves is never left to TCP, and a ration that more than four share is as it was. Such hosts keep the crawl, which costs them time but leaves the resumes their margin.
 `ACrowdIsNeverLeftToTcp` and `ACrowdsLossesLowerItOnAFarPathToo` have the rule. With it, the thin spell's scene had no false pause at a load of 480, but 49 moves crawled.
-A cure needs a bound on what a whole host has in flight.
+We thought that a cure needed a bound on what a whole host has in flight. It only needed [the pacer to believe a far path's round trip](../precopy-by-loss.md#far-paths-and-deep-queues).
 
 `storm-thin-wide` has two moves on each host, so it keeps the fix. At 150 ms its slowest resume took 5.1 s against 5.3, and 4 moves crawled against 26. In a queue of 300 ms it took 3.6 s against 3.5.
 
