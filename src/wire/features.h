@@ -20,7 +20,6 @@ enum class Feature {
   kFindsDomains,       // an agent enrols a domain though it is cordoned, and awaits a restore
   kOrchestrators,      // a leader waits for an orchestrator's approval, and heeds a token's host
   kStoredAudits,       // a controller lists the audit entries that leaders have stored
-  kNameClaims,         // a leader keeps claims to new guests' names
   kEnd,
 };
 static_assert(static_cast<int>(Feature::kEnd) < 64);

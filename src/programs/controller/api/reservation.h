@@ -18,7 +18,6 @@ struct Reservation {
 
 // Each cell knows only its own guests and jobs. So that two requests can't give one name to
 // different things in two cells, each reserves the name in the store, and only then looks for it.
-// A guest's name is reserved only while some controller lacks claims (requests::NameClaims).
 // Housekeeping clears a reservation that nobody releases.
 // It lives on `loop`, and never runs a callback before the call has returned.
 class Reservations {

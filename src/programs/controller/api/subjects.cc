@@ -108,7 +108,6 @@ void find_subject(const CallPtr& call, const OnAnswer& on_found) {
   search.set_is_provisional(call->request.method == "POST");
   if (call->request.target.path.starts_with("/v1/vms/")) {
     search.set_vm(call->id);
-    search.set_spares_claims(true);
     const auto is_enough = [call](const Answer& answer) {
       const auto is_it = [&](const api::Vm& vm) { return is_drawn_uid_of(vm, call->id); };
       return call->request.method == "GET" && std::ranges::any_of(answer.vms(), is_it);
@@ -180,7 +179,6 @@ Handler order(api::Command::CommandCase kind, int status, Role needed) {
     if (const auto sound = parse_command(kind, call->id, call->request.body); !sound) {
       return call->refuse(400, sound.error());
     }
-    call->parts.leaders.read_clocks();
     find_subject(call, [=](const Answer& found) { give_order(call, found, kind, status); });
   };
 }

@@ -202,8 +202,6 @@ Answer look_up(const fleet::Cell& cell, const Question& question) {
     case Question::kSettleBudgets:
     case Question::kSample:
     case Question::kKeepPage:
-    case Question::kClaimName:
-    case Question::kContestName:
     case Question::kCommand:
     case Question::QUESTION_NOT_SET:
       return unavailable("the leader of cell " + question.cell() + " doesn't know this question");

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -21,7 +20,7 @@ class Leaders {
 
   Leaders(const Services& services, Workers& workers, net::EventLoop& loop);
 
-  // The time in a fence is by our own clock.
+  // The time in a command's fence is by our own clock.
   void ask(const std::string& cell, Question question, OnAnswer on_answer);
   // Each question names its cell. The answers come in the same order.
   void ask_each(std::vector<Question> questions, OnAnswers on_answers);
@@ -31,18 +30,12 @@ class Leaders {
   // Likewise, but gives the answers in the order of their coming, as soon as one is enough.
   void ask_until(const Question& question, std::function<bool(const Answer&)> is_enough,
                  OnAnswers on_answers);
-  void ask_each_until(std::vector<Question> questions, std::function<bool(const Answer&)> is_enough,
-                      OnAnswers on_answers);
   // Like ask_all(), for a page of hosts, guests, migrations or a job's waiting guests. The answers
   // have every item of the page, but a cell may leave out those that come too late for it.
   void ask_for_page(Question question, OnAnswers on_answers);
   // Looks for one host, guest or migration; see finding_in(). It looks for a host first in the cell
   // that the hosts file names.
   void find(const Question& question, OnAnswer on_answer);
-
-  // A question with a fence needs a fresh reading of its leader's clock. Call this a round trip
-  // ahead, so that the question need not wait for one.
-  void read_clocks();
 
   void later(Duration delay, net::EventLoop::Task task);
 
@@ -61,8 +54,9 @@ class Leaders {
     uint64_t term = 0;
   };
 
+  void ask_each_until(std::vector<Question> questions, std::function<bool(const Answer&)> is_enough,
+                      OnAnswers on_answers);
   void find_in(std::vector<Question> questions, std::vector<Answer> earlier, OnAnswer on_answer);
-  void read_clock(const std::string& cell, OnAnswer on_read);
   void ask_by_its_clock(const std::string& cell, Term term, Question question, OnAnswer on_answer);
   void ask_by(const ClockReading& clock, const std::string& cell, Question question,
               OnAnswer on_answer);
@@ -79,7 +73,6 @@ class Leaders {
   std::map<uint64_t, Pending> pending_;
   std::map<std::string, net::ChannelPtr> channels_;
   std::map<std::string, ClockReading> clocks_;  // the latest, by cell
-  std::set<std::string> reading_ahead_;         // cells, for read_clocks()
 };
 
 }  // namespace ferry::controller
