@@ -34,6 +34,7 @@ AcceptedEntries::Portion AcceptedEntries::oldest() const {
     if (!batch.ParseFromString(entry.value)) continue;
     std::ranges::move(*batch.mutable_events(), std::back_inserter(portion.events));
   }
+  portion.is_last = portion.keys == found_.size();
   for (const auto& [prefix, last] : last_keys) portion.to_erase.push_back({prefix, last + '\0'});
   return portion;
 }

@@ -21,6 +21,7 @@ class AcceptedEntries {
     std::vector<api::Event> events;  // in the order in which they were stored
     std::vector<store::Keys> to_erase;
     size_t keys = 0;
+    bool is_last = true;
   };
 
   void replace(std::vector<store::Entry> found);

@@ -26,6 +26,28 @@ class StoreInMemory : public store::Client {
 
   store::StoreResult<store::Committed> commit(const store::Transaction& transaction,
                                               Duration) override {
+    const store::Committed committed = apply(transaction);
+    MutexLock lock(mutex_);
+    const bool is_read = transaction.request().success(0).has_range();
+    const std::function<void()> task = is_read ? std::exchange(after_read_, {}) : nullptr;
+    lock.unlock();
+    if (task) task();
+    return committed;
+  }
+
+  // Runs while the answer to the next read is on its way.
+  void after_next_read(std::function<void()> task) {
+    const MutexLock lock(mutex_);
+    after_read_ = std::move(task);
+  }
+
+  store::StoreResult<store::Committed> commit_in_group(
+      const store::Transaction& transaction) override {
+    return commit(transaction, kUsualPatience);
+  }
+
+ private:
+  store::Committed apply(const store::Transaction& transaction) {
     const MutexLock lock(mutex_);
     for (const etcd::Compare& compare : transaction.request().compare()) {
       const auto found = find(compare.key(), compare.range_end());
@@ -47,12 +69,6 @@ class StoreInMemory : public store::Client {
     return committed;
   }
 
-  store::StoreResult<store::Committed> commit_in_group(
-      const store::Transaction& transaction) override {
-    return commit(transaction, kUsualPatience);
-  }
-
- private:
   std::vector<store::Entry> find(const std::string& first, const std::string& end) const {
     std::vector<store::Entry> found;
     for (const auto& [key, entry] : entries_) {
@@ -64,6 +80,7 @@ class StoreInMemory : public store::Client {
   Mutex mutex_;
   std::map<std::string, store::Entry> entries_;
   store::Revision revision_ = 0;
+  std::function<void()> after_read_;
 };
 
 class EventLogs : public ::testing::Test {
@@ -102,6 +119,22 @@ class EventLogs : public ::testing::Test {
     const std::string key = fmt::format("{}{}/term/{:020}", store::keys::kAccepted, cell, ++writes);
     const store::Transaction write = store::Transaction().put(key, batch.SerializeAsString());
     ASSERT_TRUE(store.commit(write, 1s));
+  }
+
+  // Has `log` add an event in the middle of a fetch, and waits until that is listed.
+  void add_during_a_fetch(const std::function<void()>& before) {
+    add("audit", 1);  // until it has a batch, it fetches by listing
+    constexpr uint64_t kNonce = 1'000'000;
+    store.after_next_read([this, before] {
+      before();
+      api::Event event;
+      event.set_nonce(kNonce);
+      event.set_message("ours");
+      log.add_again(event);
+    });
+    const auto is_listed = std::make_shared<std::promise<void>>();
+    log.when_stored(kNonce, [is_listed] { is_listed->set_value(); });
+    is_listed->get_future().wait();
   }
 
   // What a request for the events would get now.
@@ -193,6 +226,18 @@ TEST_F(EventLogs, AcceptedEntriesOfMoreCellsThanOneTransactionTakesAreAllListed)
     EXPECT_EQ(messages[messages.size() - 1 - back], std::to_string(kCells - back));
   }
   EXPECT_FALSE(is_any_accepted_left());
+}
+
+TEST_F(EventLogs, OurEventFollowsAnEntryThatWasStoredDuringAFetch) {
+  add_during_a_fetch([this] { accept("a", 2); });
+  EXPECT_EQ(messages_at(log), (std::vector<std::string>{"1", "2", "ours"}));
+}
+
+TEST_F(EventLogs, OurEventFollowsMoreEntriesThanOneTransactionTakes) {
+  add_during_a_fetch([this] {
+    for (size_t cell = 2; cell <= 256; ++cell) accept(std::to_string(cell), cell);
+  });
+  EXPECT_EQ(messages_at(log).back(), "ours");
 }
 
 TEST_F(EventLogs, AnOldLeadersStepOfAMoveDoesNotFollowItsEnd) {
