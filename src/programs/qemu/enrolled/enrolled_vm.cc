@@ -75,6 +75,7 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
     }
     life_.on_event(event);
   });
+  if (!domain_.host().pools.empty()) rounds_.start_afresh();
   if (notes_.stage == Stage::kFree) keep_domain();
   publish({});
 }
@@ -108,8 +109,7 @@ DiskRounds::Parts EnrolledVm::parts_for_rounds() {
           .qemu = qemu,
           .local_files = [this] { return domain_.local_files(); },
           .folder = domain_.folder(),
-          .control_block_fd = guest::kControlBlockFd,
-          .may_inherit = !domain_.host().pools.empty()};
+          .control_block_fd = guest::kControlBlockFd};
 }
 
 Result<> EnrolledVm::enter(Stage stage) {

@@ -17,6 +17,7 @@ constexpr const char* kSocketName = "ferry-bitmaps.sock";
 constexpr uint64_t kBrakedWritesPerS = 20;
 constexpr Duration kBetweenTidyings = 1s;
 constexpr const char* kNotTracked = "its local disks are not being copied for this move";
+constexpr const char* kChanged = "its local disks have changed since the move was offered";
 
 List delayed(const std::string& why) {
   List list;
@@ -31,12 +32,13 @@ DiskRounds::DiskRounds(Parts parts)
       bitmaps_(parts_.monitor, parts_.folder / kSocketName, [this](bool on) {
         wanted_.writes_per_s = on ? kBrakedWritesPerS : 0;
         std::ignore = set_throttle();  // tend() tries again
-      }) {
-  if (parts_.may_inherit) {
-    bitmaps_.expect_leftovers();
-  } else {
-    throttle_.emplace();
-  }
+      }) {}
+
+void DiskRounds::start_afresh() {
+  move_.reset();
+  bitmaps_.start_afresh();
+  wanted_ = {};
+  throttle_.reset();
 }
 
 wire::MigrationSpec DiskRounds::latest_move() const {
@@ -54,7 +56,7 @@ bool DiskRounds::is_offered(const std::string& id) const {
 Result<> DiskRounds::check_offer(const wire::MigrationSpec& spec) const {
   if (!wire::has_files(spec.disks())) return fail(kNotTracked);
   if (wire::are_same_files(spec.disks(), parts_.local_files())) return {};
-  return fail("its local disks have changed since the move was offered");
+  return fail(kChanged);
 }
 
 Result<> DiskRounds::begin(const wire::MigrationSpec& spec) {
@@ -85,6 +87,8 @@ Result<List> DiskRounds::list(const wire::GuestCommand::ListDisks& command) {
     if (const Result<> begun = begin(spec); !begun) return delayed(begun.error());
   }
   Move& move = move_.value();
+  // The stop would refuse it too, but perhaps only after hours.
+  if (!wire::are_same_files(move.disks, parts_.local_files())) return fail(kChanged);
   if (move.rounds.is_open(command.round())) {
     if (qemu == Qemu::kMustNotBeAsked) return delayed("it is stopped");
     if (qemu == Qemu::kAnswers) {

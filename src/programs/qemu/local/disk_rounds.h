@@ -28,10 +28,13 @@ class DiskRounds {
     std::function<wire::LocalDisks()> local_files;  // that the VM has now
     std::filesystem::path folder;                   // the guest's
     int control_block_fd = -1;
-    bool may_inherit = false;  // what an earlier process has left in this QEMU
   };
 
   explicit DiskRounds(Parts parts);
+
+  // For a QEMU that an earlier process has had, or that has replaced ours. Nothing in it is tracked,
+  // and tend() removes whatever it has of Ferry's.
+  void start_afresh();
 
   Result<wire::GuestStatus::DiskList> list(const wire::GuestCommand::ListDisks& command);
   Result<> limit_writes(uint64_t bytes_per_s);
@@ -61,7 +64,8 @@ class DiskRounds {
   std::optional<Move> move_;
 
   write_throttle::Limit wanted_;
-  std::optional<write_throttle::Limit> throttle_;  // what QEMU has, if that is known
+  // What QEMU has, if that is known.
+  std::optional<write_throttle::Limit> throttle_ = write_throttle::Limit();
   int throttled_drives_ = 0;
   Time lapses_at_;  // the limit on bytes
   Time tidy_at_;

@@ -262,6 +262,11 @@ void FileBitmaps::end() {
   }
 }
 
+void FileBitmaps::start_afresh() {
+  tracked_.clear();
+  has_leftovers_ = true;
+}
+
 void FileBitmaps::remove(std::string_view command, boost::json::object arguments) {
   has_leftovers_ |= !qemu_.order(command, std::move(arguments));
 }

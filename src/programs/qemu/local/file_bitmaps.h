@@ -42,7 +42,8 @@ class FileBitmaps {
 
   // QEMU may have bitmaps, nodes or a server of Ferry's that serve no purpose.
   bool has_leftovers() const { return has_leftovers_; }
-  void expect_leftovers() { has_leftovers_ = true; }
+  // Takes all of them for such, and asks QEMU nothing.
+  void start_afresh();
   Result<> remove_leftovers();
 
   std::set<std::string> written_nodes() const;

@@ -34,6 +34,7 @@ Result<> Vm::take_new_qemu() {
   set_up_monitor();
   forget_run();
   opened_ = {};
+  rounds_.start_afresh();
   drives_.clear();
   survival_.notes().covers = 0;
   survival_.notes().has_loan = false;

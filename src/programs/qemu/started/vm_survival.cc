@@ -21,6 +21,7 @@ Result<> Vm::take_over() {
   set_replaceable(true);
   // Writes may have been missed, as after a revert, so a move that has begun gets no handover.
   move_before_revert_ = memory::ControlBlock::latest_move(guest::kControlBlockFd);
+  rounds_.start_afresh();
   change_status([this](Status& status) { status.set_reboots(survival_.notes().reboots); });
   if (Result<> heard = qmp_.skip_old_answers(); !heard) return heard;
   if (Result<> connected = connect(); !connected) return connected;
