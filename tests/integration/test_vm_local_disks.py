@@ -92,7 +92,7 @@ def test_an_enrolled_vm_moves_with_a_growing_overlay_a_config_drive_and_a_shared
     devices = local_disk("db/disk.qcow2", format="qcow2") + disk_xml(bed.make_disk(), "vdb")
     devices += disk_xml(LOCAL_DIR / "db/config", "vdc", inside="<readonly/>")
     vm = plain.await_movable(plain.enrol(bed, plain.boot_plain(bed, ["ledger"], devices=devices)))
-    move = bed.move_disks(vm, bandwidth_mbit=1000)
+    move = bed.move_disks(vm, mode="POSTCOPY", bandwidth_mbit=1000)
     reach_mib(move, 8)
     cut = bed.fault("cut", move.path)
     vm.runs_on()

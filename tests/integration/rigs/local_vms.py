@@ -2,7 +2,7 @@
 
 import json
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
 from tests.integration.rigs.agents import Move, until
 from tests.integration.rigs.real_vms import LinuxAgents, LinuxVm
@@ -71,8 +71,16 @@ def position_of(move: Move) -> dict[str, int]:
 
 
 def reach_mib(move: Move, mib: int) -> None:
-    is_there = lambda at: at["round"] > 0 or at["data_blocks"] >= mib * 256
-    until(lambda: is_there(position_of(move)), f"{mib} MiB to be synced")
+    reach(move, lambda at: at["round"] > 0 or at["data_blocks"] >= mib * 256)
+
+
+def reach(move: Move, is_there: Callable[[dict[str, int]], bool]) -> None:
+    def has_come() -> bool:
+        ends = [each for each in move.destination.ask()["outcomes"] if each["id"] == move.id]
+        assert not ends, (ends[0]["reason"], move.outcome(move.source)["reason"])
+        return is_there(position_of(move))
+
+    until(has_come, "the copy to get on")
 
 
 def disk_mib_sent(move: Move) -> float:
