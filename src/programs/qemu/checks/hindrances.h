@@ -12,6 +12,7 @@ namespace ferry::qemu {
 
 // Among a VM's needs and a host's offers.
 constexpr const char* kCheckpointsFollow = "a Ferry that carries checkpoints";
+constexpr const char* kCachedDisksMove = "a Ferry that takes cached disks";
 
 // `running` is from as_it_runs(). It fails if libvirt does not say.
 Result<std::vector<std::string>> find_hindrances(const libvirt::Handle& domain,

@@ -86,6 +86,7 @@ Result<> ask_libvirt(const HostSettings& settings, wire::Hypervisor& host) {
   if (settings.accepts(HostSettings::kSanlock)) host.add_offers(kSanlockRisk);
   if (settings.accepts(HostSettings::kQemuNamespace)) offer(kRisk, {HostSettings::kQemuNamespace});
   host.add_offers(kCheckpointsFollow);
+  host.add_offers(kCachedDisksMove);
   offer(wire::kDevice, settings.devices);
   for (const std::string& folder : settings.folders) {
     offer(wire::kFolder, {std::filesystem::path(folder) / ""});

@@ -128,6 +128,7 @@ Result<> Domain::check(const Description& description) {
   offered_digest_ = description.digest();
   source_facts_ = SourceFacts::parse(description.facts);
   offered_outside_ = description.outside;
+  files_to_forget_ = qemu::files_to_forget(description);
   Result<Disks> disks = Disks::open(description.live);
   if (!disks) return fail(disks.error());
   disks_ = std::move(*disks);
@@ -433,7 +434,8 @@ void Domain::watch() {
                             !owed_checkpoints_.empty();
     }
     changed_.notify_all();
-    const bool is_calm = answer_ && !disk_watch_.has_doubts() && !awaited_ && !is_locked;
+    const bool is_calm = answer_ && !disk_watch_.has_doubts() && !awaited_ && !is_locked &&
+                         !(ours && !owed_checkpoints_.empty());
     changed_.wait_for(lock, is_calm ? kIntervalWhenFit : kIntervalWhenUnfit, [this] {
       mutex_.assert_held();
       return answered_ != asked_;

@@ -125,6 +125,8 @@ class Domain {
   // Whether the thread last saw it run on this host under a QEMU that is not Ferry's. Thread-safe.
   bool runs_outside_ferry() const { return runs_outside_ferry_; }
 
+  // Those of an arriving VM of which this host's cache may have old pages.
+  const std::vector<std::string>& files_to_forget() const { return files_to_forget_; }
   // Of the description that was last checked or given out.
   uint64_t offered_digest() const { return offered_digest_; }
   Result<> check_tracking() const;
@@ -188,7 +190,8 @@ class Domain {
   std::atomic<Time> idle_run_seen_at_ = Time::min();
   std::atomic<bool> runs_outside_ferry_ = false;
   Disks disks_;
-  wire::LocalDisks arrived_files_;  // on a destination
+  wire::LocalDisks arrived_files_;            // on a destination
+  std::vector<std::string> files_to_forget_;  // likewise
   DiskWatch disk_watch_;
   SourceFacts source_facts_;
   std::map<std::string, unsigned> bridges_;  // the index of each

@@ -65,12 +65,12 @@ Result<std::string> local_xml_of(const Domain& domain) {
 
 Result<> check_plain_disks(const HostSettings& host, const std::string& local_xml,
                            bool owners_stay) {
-  if (has_unfit_cache(local_xml)) {
+  const Result<std::string> located = with_volume_paths(host, local_xml);
+  if (!located) return fail(located.error());
+  if (has_unfit_cache(*located)) {
     return fail("a writable disk names no cache mode: enrol it by `virsh migrate`");
   }
   if (owners_stay) return {};
-  const Result<std::string> located = with_volume_paths(host, local_xml);
-  if (!located) return fail(located.error());
   // No other host uses a local disk. Whether those can move is told elsewhere.
   const Result<wire::LocalDisks> local = find_local_files(host, Description{.live = *located});
   return check_disk_owners(local ? without_files(*located, *local) : *located);

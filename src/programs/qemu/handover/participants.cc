@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/memory/control_block.h"
+#include "programs/guest/server.h"
 #include "programs/qemu/disks/bitmap_copies.h"
 #include "programs/qemu/disks/drives.h"
 #include "programs/qemu/disks/host_cache.h"
@@ -166,38 +168,63 @@ class SharedDisks final : public OfDriver {
 };
 
 // QEMU flushes it while the VM is stopped, so little may be left in it by then.
-class HostCache final : public Participant {
+class HostCache final : public OfDriver {
  public:
+  using OfDriver::OfDriver;
+
   Result<> offer(Offer step, Description& description) override {
-    if (step == Offer::kRemember) begin_draining(description);
+    if (step == Offer::kRemember) files_ = cached_files_of(description.live);
     return {};
   }
 
-  Result<> stop(Stop step, Description& description) override {
-    if (step != Stop::kCompare || cached_files_of(description.live).empty()) return {};
+  void tend() override {
+    if (files_.empty()) return;
+    const auto phase = memory::ControlBlock::read_source_phase(guest::kControlBlockFd);
+    if (phase == migration::SourcePhase::kOffered && await_flush(now())) begin_flush();
+  }
+
+  // A flush says nothing of what was written after it began, so the last must be a short one.
+  Result<> stop(Stop step, Description& /*description*/) override {
+    if (step != Stop::kCompare || files_.empty()) return {};
     const Time give_up_at = now() + kTimeToDrain;
-    const auto has_ended = [&] {
-      return draining_.wait_until(give_up_at) == std::future_status::ready;
-    };
-    // An earlier flush says nothing of what has been written since.
-    if (draining_.valid() && !has_ended()) return fail(kStillDirty);
-    begin_draining(description);
-    return has_ended() ? draining_.get() : fail(kStillDirty);
+    bool has_ended = await_flush(give_up_at);
+    for (bool was_short = false; has_ended && !was_short && flushed_;) {
+      const Time began = now();
+      begin_flush();
+      has_ended = await_flush(give_up_at);
+      was_short = now() - began < kShortFlush;
+    }
+    return has_ended ? std::exchange(flushed_, {}) : fail(kStillDirty);
+  }
+
+  Result<> finish(Finish step, const Trailer& /*trailer*/) override {
+    if (step == Finish::kLoaded && !domain().files_to_forget().empty()) {
+      libvirt::in_background([files = domain().files_to_forget()] { drop_host_cache(files); });
+    }
+    return {};
   }
 
  private:
   static constexpr Duration kTimeToDrain = 2s;  // of the nine that an agent gives a Stop
+  static constexpr Duration kShortFlush = 500ms;
   static constexpr const char* kStillDirty = "its host's cache has yet to be written to its disks";
 
-  void begin_draining(const Description& description) {
-    std::vector<std::string> files = cached_files_of(description.live);
-    const bool is_busy = draining_.valid() && draining_.wait_for(0s) != std::future_status::ready;
-    if (files.empty() || is_busy) return;
-    draining_ =
-        libvirt::in_background([files = std::move(files)] { return drain_host_cache(files); });
+  void begin_flush() {
+    flush_ = libvirt::in_background([files = files_] { return flush_host_cache(files); });
   }
 
-  std::future<Result<>> draining_;
+  // False if one is still under way by then.
+  bool await_flush(Time deadline) {
+    if (!flush_.valid()) return true;
+    if (flush_.wait_until(deadline) != std::future_status::ready) return false;
+    if (Result<> outcome = flush_.get(); !outcome) flushed_ = std::move(outcome);
+    return true;
+  }
+
+  std::vector<std::string> files_;  // as at the last offer
+  std::future<Result<>> flush_;
+  // Some storage tells only one caller of a lost write, so a failure is kept until a stop has it.
+  Result<> flushed_;
 };
 
 // Those of the disks' backups, which a destination that is ended would spoil.
@@ -237,7 +264,7 @@ Participants list_participants(const DriversParts& parts) {
   all.push_back(std::make_unique<UefiVariables>(parts));
   all.push_back(std::make_unique<Tpm>(parts));
   all.push_back(std::make_unique<SharedDisks>(parts));
-  all.push_back(std::make_unique<HostCache>());
+  all.push_back(std::make_unique<HostCache>(parts));
   all.push_back(std::make_unique<Bitmaps>(parts));
   all.push_back(std::make_unique<LocalDisks>(parts));
   return all;

@@ -28,8 +28,7 @@ struct DriversParts {
 };
 
 // The definition, UEFI variables, TPM, disks, host's cache, bitmaps and local disks, in this order.
-// A driver may
-// add more.
+// A driver may add more.
 Participants list_participants(const DriversParts& parts);
 
 }  // namespace ferry::qemu
