@@ -7,6 +7,7 @@ from tests.lab import system
 from tests.lab.linux import image
 from tests.stock.enrolment import enrol, start
 from tests.stock.evacuation import evacuate, nest
+from tests.stock.host_cache import host_cache
 from tests.stock.install import install
 from tests.stock.local_disks import local_disks
 from tests.stock.rig import SUITES, Rig
@@ -33,6 +34,7 @@ _STEPS = {
     "enrol": enrol,
     "evacuate": evacuate,
     "nest": nest,
+    "cache": host_cache,
     "disks": local_disks,
     "down": Rig.down,
 }

@@ -68,14 +68,15 @@ def _check_shape(rig, source, destination):
     assert not rig.shell(source, "virsh list --all --name").strip()
 
 
-def _bring_under_ferry(rig, guest):
+def bring_under_ferry(rig, guest):
     """The first try is refused for its disk, and says what to run."""
-    until(lambda: "db" in rig.ferry("enrol", "h1", "--dry-run", check=False), "the host's census")
+    listed = lambda: guest.name in rig.ferry("enrol", "h1", "--dry-run", check=False)
+    until(listed, "the host's census")
     refusal = rig.ferry("enrol", "h1", check=False)
     assert (cure := re.search("run `(nfs4_setfacl .*)` on it", refusal)), refusal
     rig.shell("h1", f"{cure[1]} {guest.disk}")
     print(rig.ferry("enrol", "h1"), flush=True)
-    shown = lambda: rig.ask("vm", "show", "db")
+    shown = lambda: rig.ask("vm", "show", guest.name)
     assert shown()["foreign_qemu"], shown()
     # It is shown as movable until Ferry's first look, which starts this keeper.
     until(lambda: "keep-monitor" in rig.shell("h1", "ps -u ferry-agent -o args"), "that look")
@@ -88,7 +89,7 @@ def enrol(rig):
     """Both moves are in hybrid mode, on any host."""
     guest = _guest(rig)
     guest.serve()
-    _bring_under_ferry(rig, guest)
+    bring_under_ferry(rig, guest)
     for source, destination in ("h1", "h2"), ("h2", "h1"):
         guest.evacuate_through_a_cut(source, destination, "hybrid")
         guest.check()
