@@ -46,13 +46,15 @@ def reports() -> int:
 
 def move(rack: StockRack, source: Any, destination: Any, fault: str = "") -> Optional[str]:
     seen_there = lambda file: (destination.local / file.name).read_bytes()
-    for file in DISK, UNUSED:
-        seen_there(file)
-    with UNUSED.open("r+b") as written_elsewhere:
-        written_elsewhere.write(os.urandom(1 << 20))
-    assert seen_there(UNUSED) != UNUSED.read_bytes(), "the destination has no cache of its own"
+
+    def fill_its_cache() -> bool:  # which the kernel may empty at any time
+        old = [seen_there(file) for file in (DISK, UNUSED)]
+        with UNUSED.open("r+b") as written_elsewhere:
+            written_elsewhere.write(os.urandom(1 << 20))
+        return seen_there(UNUSED) == old[1]
 
     rack.await_fit(f"evacuate {source.name}")
+    until(fill_its_cache, "the destination to have a cache of its own", 60)
     if fault:
         (BEHIND / fault).touch()
     evacuation = rack.ferry(f"evacuate {source.name} --timeout 200", wait=False)

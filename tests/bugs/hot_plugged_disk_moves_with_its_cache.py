@@ -36,7 +36,7 @@ def check():
 
     until(lambda: vm.state(vm.host) == "RUNNING", "the VM to be at rest", 60)
     # No sandbox can make a block device, but QEMU takes this for one. It locks it, so runs take turns.
-    fcntl.flock(os.open(device := "/dev/full", os.O_RDONLY), fcntl.LOCK_EX)
+    fcntl.flock(os.open(device := "/dev/zero", os.O_RDONLY), fcntl.LOCK_EX)
     plug(device, "vdc", "--sourcetype=block")
     if within(60, lambda: "cache" in vm.condition().get("unmovable", "")):
         assert "cache" in bed.refusal_of(vm)
