@@ -695,10 +695,12 @@ It now demands the same in a handover, where promise 1 needs it, and of a QEMU t
 
 ## A host that can't guard definitions
 `test_an_agent_that_cannot_refuse_a_definition_hands_over_and_keeps_it` now gives its host the risk `unguarded-definitions`, without which that [takes no VM](bugs/libvirt-unguarded-definition-is-lost.md). Its assertions are the same. This has not had its independent check.
-## Cached files and checkpoints that now move
-None of these has had an independent check yet.
 
+## Cached files and checkpoints that now move
 - `move_drops_checkpoints` demanded a refusal. It now demands that a checkpoint made after the offer aborts the move, and that two follow the VM there and back and serve an incremental backup.
-- `hot_plugged_disk_moves_with_its_cache` demanded a refusal, and now demands that the disk arrives with no cache. `cached_disk_is_not_taken writeback slow` holds such a file to P98.
-  **No test on real processes now shows the refusal of a plugged block device that names no mode.**
+  **Checked independently:** it is as strict. No checkpoint may be lost, as before, and libvirt refuses that backup if a bitmap is missing or inconsistent.
 - Five checks that needed a refused disk use the mode `unsafe` in place of `writeback`, and demand what they did: two in `policy_test.cc`, one in `test_real_vm_hosts.py`, `dry_run_passes_a_refused_domain` and `local_disk_stops_a_roll`.
+  **Checked independently:** only the mode has changed in each.
+- `hot_plugged_disk_moves_with_its_cache` demanded the refusal of a plugged file that names no cache mode. Its first replacement demanded only that the file arrives with no cache. **The independent check found that weaker,** since nothing then showed the refusal of any other plugged disk.
+  It now also plugs in a device that names no mode, and demands what the old test did: the VM is shown as unmovable for its cache, and its source refuses a move before any stop.
+  `cached_disk_is_not_taken writeback slow back` holds a cached file to P98. That last form awaits an independent check.

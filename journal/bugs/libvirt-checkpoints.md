@@ -8,10 +8,10 @@
 
 **Cause.** Only the source's libvirt keeps that list. Ferry looked for snapshots, but not for checkpoints.
 
-**Fix.** A VM with checkpoints can't move, and the reason is shown.
+**Fix.** At first, a VM with checkpoints could not move, and the reason was shown. Now [they follow it](../readiness.md#checkpoints).
 
 **Test.** `move_drops_checkpoints` failed before the fix, and passed 5 runs of 5 after it.
 
-**Cost.** Such a VM holds up an evacuation until its checkpoints are deleted. To keep them, save their XML, delete only their `--metadata`, and `--redefine` them on the new host; that has not been tried.
+**Cost.** A destination that fails just after the handover loses the records, so the next backup must be a full one.
 
 **Review.** A tester read it, and found no gap.

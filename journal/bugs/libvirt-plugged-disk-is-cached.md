@@ -8,7 +8,7 @@
 
 **Cause.** The running domain was judged as Ferry would start it, with `cache='none'` on each disk that names no mode.
 
-**Fix.** A running VM with such a disk is shown as unmovable.
+**Fix.** A running VM with such a disk is shown as unmovable, unless the disk is [of a kind that may be cached](../readiness.md#cached-disks).
 
 **Test.** `hot_plugged_disk_moves_with_its_cache`. The tester's form of it failed 3 runs of 3 without the fix. It passed 5 runs of 5 with it.
 
