@@ -1,19 +1,15 @@
-"""Real VMs with local disks, which write 500 blocks a second. Each run prints one line of JSON.
+"""A real VM with a local disk, moved by Ferry and by `virsh migrate --copy-storage-all`.
 
-    python3 -m bench.local_disks table     Ferry beside `virsh migrate --copy-storage-all`
-    python3 -m bench.local_disks roll      a roll through a switch's reboot
+    python3 -m bench.local_disks
 
-Every run reads all confirmed writes back. The table's pools are in build/, and so on a real disk.
-The roll's are in memory.
+It writes 500 blocks a second, and every confirmed write is read back. Each run prints one line of
+JSON. The pools are in build/, and so on a real disk. It needs root.
 """
 
 import argparse
 import json
-import os
 import re
 import statistics
-import subprocess
-import sys
 import tempfile
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -25,13 +21,9 @@ from tests.integration.rigs.agents import until
 from tests.integration.rigs.local_vms import LocalAgents, check_ledger, local_disk
 from tests.integration.rigs.real_vms import STORAGE, LinuxVm
 from tests.lab import sandbox, system
-from tests.lab.fleet import credentials
-from tests.lab.fleet.deployment import Deployment
 from tests.lab.fleet.host import Host
 from tests.lab.linux import image, ledger
 from tests.lab.linux.domain import disk_xml
-from tests.lab.linux.tenants import console_of
-from tests.lab.plan.scenario import Fleet
 
 Figures = dict[str, Any]
 MIB = 1 << 20
@@ -60,6 +52,16 @@ def _bytes_sent(host: Host) -> int:
     with host.on_its_network():
         counts = Path("/proc/thread-self/net/dev").read_text()
     return int(re.findall(r"eth0:" + r"\s*\d+" * 8 + r"\s+(\d+)", counts)[0])
+
+
+def _storage_mbit(disk: Path, data_mib: int) -> float:
+    """How fast the storage copies that data by itself, which is the limit on a fast link."""
+    copy, began = disk.with_name("probe"), time.time()
+    how = "bs=4M", f"count={data_mib // 4}", "iflag=direct", "conv=fdatasync", "status=none"
+    system.run("dd", f"if={disk}", f"of={copy}", *how)
+    took = time.time() - began
+    copy.unlink()
+    return data_mib * MIB * 8 / 1e6 / took
 
 
 def _move_by_ferry(bed: Bed, vm: LinuxVm, is_shared: bool) -> Figures:
@@ -119,6 +121,7 @@ def _move_once(work: Path, by: str, case: str, options: argparse.Namespace) -> F
     folder = STORAGE / "disks" if is_shared else bed.a.pool_dir
     disk = ledger.make_disk(folder / "disk", options.disk_mib, options.data_mib)
     system.run("sync", str(disk))
+    figures: Figures = {"storage_mbit": _storage_mbit(disk, options.data_mib)}
     shared = disk_xml(disk).replace("<driver ", "<driver cache='none' ")
     devices = shared if is_shared else local_disk("disk")
     if by == "ferry":
@@ -129,7 +132,6 @@ def _move_once(work: Path, by: str, case: str, options: argparse.Namespace) -> F
     data_mib = disk.stat().st_blocks * 512 / MIB
     before, began = _bytes_sent(bed.a), time.time()
     sent = lambda: (_bytes_sent(bed.a) - before) / MIB
-    figures: Figures = {}
     with ThreadPoolExecutor() as pool:
         move = _move_by_ferry if by == "ferry" else _move_by_virsh
         moving: Future[Figures] = pool.submit(move, bed, vm, is_shared)
@@ -178,75 +180,20 @@ def _print_table(runs: list[Figures]) -> None:
         "bytes beyond the data, in %": lambda of: 100
         * (disks_mib(of) / of("calm", "data_mib") - 1),
         "rate of the first round, in Mbit/s": lambda of: of("calm", "mbit"),
+        "the storage's own rate, in Mbit/s": lambda of: of("calm", "storage_mbit"),
     }
     print(f"| median | {' | '.join(SYSTEMS)} |\n| --- | --- | --- |")
     print(*(_row(title, figure, runs) for title, figure in rows.items()), sep="\n")
 
 
-def _roll(work: Path, options: argparse.Namespace) -> Figures:
-    """Two racks of two hosts. Each host of the first has two VMs, and its switch reboots once."""
-    shape = Fleet(
-        racks=2, hosts_per_rack=2, host_memory_mib=1024, host_link_mbit=options.mbit, pools=True
-    )
-    fleet = Deployment(shape, real_vms=True)
-    fleet.start()
-    names = [f"db{number}" for number in range(4)]
-    for number, name in enumerate(names):
-        host = fleet.hosts[f"r0h{number % 2}"]
-        ledger.make_disk(host.pool_dir / name, options.disk_mib, options.data_mib)
-        xml = image.domain(
-            image.build(), name, RAM_MIB, 1, None, ["ledger"], devices=local_disk(name)
-        )
-        (path := work / "vm.xml").write_text(xml)
-        create = ["vm", "create", name, "--host", host.name, "--domain", str(path)]
-        settings = os.environ | {"FERRY_CONFIG": str(credentials.CLI_CONFIG)}
-        subprocess.run(
-            [system.program("ferry"), *create], env=settings, check=True, stdout=sys.stderr
-        )
-    until(lambda: all(ledger.lines(console_of(name)) for name in names), "every VM to write")
-
-    began = time.time()
-    request = {"kind": "rolling", "hosts": ["r0"], "patch_level": "patched", "soak_s": 0}
-    path_of_job = f"/v1/jobs/{fleet.api.insist('POST', '/v1/jobs', request)['id']}"
-    job = lambda: fleet.api.get(path_of_job) or {}
-    until(lambda: job().get("bytes_done", 0) > options.data_mib * MIB / 4, "the disks to flow")
-    reboot = fleet.fault("switch_reboot", "r0")
-    time.sleep(25)
-    reboot.end()
-
-    def patch_and_see() -> bool:
-        for host in fleet.hosts.values():
-            is_due = (fleet.api.get(f"/v1/hosts/{host.name}") or {}).get("safe_to_reboot")
-            if is_due and host.patch_level_file.read_text() != "patched\n":
-                outage = fleet.fault("power_off", host.name)
-                host.patch_level_file.write_text("patched\n")
-                outage.end()
-        return "ended_at" in job()
-
-    system.wait_until(patch_and_see, "the roll", 1800, 0.5)
-    assert (ended := job())["state"] == "completed", ended
-    figures = {"total_s": time.time() - began, "stall_s": ended["stall_s"]}
-    seen = {name: len(ledger.lines(console_of(name))) for name in names}
-    until(lambda: all(len(ledger.lines(console_of(n))) > seen[n] for n in names), "more writes")
-    places = {name: fleet.hosts[fleet.api.get(f"/v1/vms/{name}")["host"]] for name in names}
-    for host in fleet.hosts.values():
-        fleet.fault("power_off", host.name)
-    confirmed = 0
-    for name, place in places.items():
-        assert [host for host in fleet.hosts.values() if (host.pool_dir / name).exists()] == [place]
-        confirmed += check_ledger(place.pool_dir / name, options.data_mib, console_of(name))
-    return figures | {"confirmed_writes": confirmed}
-
-
-def _run(function: Callable[..., Figures], *arguments: Any) -> Figures:
+def _run(by: str, case: str, options: argparse.Namespace) -> Figures:
     with tempfile.TemporaryDirectory(dir=system.REPOSITORY / "build") as work:
-        figures: Figures = sandbox.run(function, Path(work), *arguments)
-    return figures
+        figures = sandbox.run(_move_once, Path(work), by, case, options, own_users=False)
+    return {"by": by, "case": case} | figures
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench.local_disks", description=__doc__)
-    parser.add_argument("what", choices=("table", "roll"))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--cases", type=lambda text: text.split(","), default=CASES)
     parser.add_argument("--systems", type=lambda text: text.split(","), default=SYSTEMS)
@@ -257,15 +204,11 @@ def main() -> None:
     image.build()
     runs = []
     for number in range(options.rounds):
-        if options.what == "roll":
-            print(json.dumps(_run(_roll, options)), flush=True)
-            continue
         for case in options.cases:
             for by in options.systems[:: -1 if number % 2 else 1]:
-                runs.append({"by": by, "case": case} | _run(_move_once, by, case, options))
+                runs.append(_run(by, case, options))
                 print(json.dumps(runs[-1]), flush=True)
-    if runs:
-        _print_table(runs)
+    _print_table(runs)
 
 
 if __name__ == "__main__":

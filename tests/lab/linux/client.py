@@ -30,11 +30,15 @@ class Client:
         self._versions = [0] * keys
         self._random = random.Random(seed)
         self._salt = f"{address}/{seed}"
-        self._connection = connect(address, REDIS_PORT, network)
-        self._answers = self._connection.makefile("rb")
+        self.connect_to(address, network)
         self._lock = threading.Lock()
         self._stopping = threading.Event()
         self._thread = None
+
+    def connect_to(self, address, network=CLIENTS):
+        """It expects the same keys there. Not while started."""
+        self._connection = connect(address, REDIS_PORT, network)
+        self._answers = self._connection.makefile("rb")
 
     def fill(self):
         for keys in self._batches():
