@@ -124,7 +124,9 @@ def _run(mbit: int) -> dict[str, Any]:
         outage.end()
     blocks = 0
     for vm, client in zip(vms, clients):
-        holders = [host for host in fleet.hosts.values() if list(host.pool_dir.glob(f"{vm.name}/*"))]
+        holders = [
+            host for host in fleet.hosts.values() if list(host.pool_dir.glob(f"{vm.name}/*"))
+        ]
         assert holders == [vm.host], [host.name for host in holders]
         blocks += check_ledger(vm.host.pool_dir / vm.name / "ledger", DATA_MIB, vm.console())
         _read_back(vm, client)

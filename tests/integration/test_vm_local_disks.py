@@ -2,6 +2,7 @@
 VM starts from a stale copy."""
 
 import os
+import signal
 
 import pytest
 
@@ -17,6 +18,7 @@ from tests.integration.rigs.local_vms import (
     monitor,
     position_of,
     reach_mib,
+    reach_round,
 )
 from tests.integration.rigs.programs import ferry
 from tests.integration.rigs.real_vms import LinuxVm, with_linux
@@ -30,6 +32,12 @@ from tests.lab.linux.tenants import console_of
 from tests.lab.plan.scenario import Fleet
 
 DATA_MIB = 48
+# Fills a buffer. Then, at each tick, it writes that over the rest of the disk's first 2 MiB.
+REWRITES = bytes.fromhex(
+    "31c08ed8b800108ec031ffb90040fcf3abfbf4c7063a7c01"
+    "00b80043b280be327ccd1383063a7c40813e3a7cc00f72e9ebdf"
+    "10004000000000100000000000000000"
+)
 
 
 def boot_ledger(bed: LocalAgents) -> LinuxVm:
@@ -46,14 +54,28 @@ def tiny_on_a_base(bed: LocalAgents, name: str = "tiny") -> LinuxVm:
     return bed.create_tiny(devices=local_disk(f"{name}/disk.qcow2", format="qcow2"))
 
 
+def tiny_that_outruns_its_link(bed: LocalAgents) -> LinuxVm:
+    """It needs a hundredth of a processor to write 10 Mbit/s."""
+    sector = REWRITES.ljust(510, b"\0") + b"\x55\xaa"
+    (bed.a.pool_dir / "disk").write_bytes(sector.ljust(2 << 20, b"\0"))
+    vm = bed.create_tiny(devices=local_disk("disk"))
+    until(lambda: monitor(vm, "query-blockstats")[0]["stats"]["wr_bytes"], "its first write")
+    return vm
+
+
+def write_limit_of(vm: LinuxVm) -> int:
+    return monitor(vm, "query-block")[0]["inserted"]["bps_wr"]
+
+
 def leaves_nothing_in_qemu(vm: LinuxVm) -> None:
-    is_clean = lambda: "ferry-" not in str(
-        [
-            (node["node-name"], node.get("dirty-bitmaps"))
-            for node in monitor(vm, "query-named-block-nodes")
-        ]
-    )
-    until(is_clean, "the move's bitmaps to go")
+    def is_clean() -> bool:
+        nodes = monitor(vm, "query-named-block-nodes")
+        names = str([(node["node-name"], node.get("dirty-bitmaps")) for node in nodes])
+        return "ferry-" not in names and not (
+            monitor(vm, "query-block-exports") or write_limit_of(vm)
+        )
+
+    until(is_clean, "the move's bitmaps and limit to go")
 
 
 @both_modes
@@ -92,13 +114,17 @@ def test_an_enrolled_vm_moves_with_a_growing_overlay_a_config_drive_and_a_shared
     devices = local_disk("db/disk.qcow2", format="qcow2") + disk_xml(bed.make_disk(), "vdb")
     devices += disk_xml(LOCAL_DIR / "db/config", "vdc", inside="<readonly/>")
     vm = plain.await_movable(plain.enrol(bed, plain.boot_plain(bed, ["ledger"], devices=devices)))
-    move = bed.move_disks(vm, mode="POSTCOPY", bandwidth_mbit=1000)
-    reach_mib(move, 8)
-    cut = bed.fault("cut", move.path)
-    vm.runs_on()
-    bed.a.libvirt.kill()
-    bed.a.libvirt.start()
-    bed.heal(cut)
+    with bed.in_rounds(vm, mode="POSTCOPY") as move:
+        reach_mib(move, 8)
+        cut = bed.fault("cut", move.path)
+        vm.runs_on()
+        bed.heal(cut)
+        reach_round(move, 2)
+        bed.a.libvirt.kill()
+        until(lambda: vm.condition()["unmovable"], "it to miss libvirtd")
+        bed.a.libvirt.start()
+        plain.await_movable(vm)
+        reach_round(move, position_of(move)["round"] + 2)
     move.completes()
     bed.marks_become(vm, "SET_ASIDE")
     vm.client.stop()
@@ -121,12 +147,12 @@ def test_a_base_is_sent_once_and_a_discard_stays_a_hole() -> None:
 
     disk = ledger.make_disk(bed.a.pool_dir / "raw", 64, 64)
     vm = bed.create_tiny(devices=local_disk("raw"))
-    move = bed.move_disks(vm, bandwidth_mbit=80)
-    reach_mib(move, 16)
-    device = monitor(vm, "query-block")[0]["qdev"]
-    vm.virsh("qemu-monitor-command", "--hmp", f'qemu-io -d {device} "discard 0 8M"')
-    assert disk.stat().st_blocks * 512 <= 56 << 20
-    expected = disk.read_bytes()
+    with bed.in_rounds(vm) as move:
+        reach_round(move, 1)
+        device = monitor(vm, "query-block")[0]["qdev"]
+        vm.virsh("qemu-monitor-command", "--hmp", f'qemu-io -d {device} "discard 0 8M"')
+        assert disk.stat().st_blocks * 512 <= 56 << 20
+        expected = disk.read_bytes()
     move.completes()
     assert (bed.b.pool_dir / "raw").read_bytes() == expected
     assert (bed.b.pool_dir / "raw").stat().st_blocks * 512 <= 56 << 20
@@ -149,7 +175,6 @@ def test_another_file_at_one_of_its_paths_is_left_alone(taken: str) -> None:
 def test_a_move_that_does_not_name_its_local_disks_is_refused() -> None:
     bed = LocalAgents()
     vm = tiny_on_a_base(bed)
-    until(lambda: vm.condition().get("disks"), "its local disks")
     assert "local disks" in bed.refusal_of(vm)
 
 
@@ -199,23 +224,40 @@ def test_after_a_loss_of_power_only_the_true_copy_can_be_started(point: str, has
 @with_linux
 def test_a_vm_that_outruns_its_link_moves_only_if_it_may_be_slowed_and_never_is_in_a_cut() -> None:
     bed = LocalAgents()
-    ledger.make_disk(bed.a.pool_dir / "db/disk", 4, 4)
-    vm = bed.boot_linux(vcpus=1, devices=local_disk("db/disk"), loads=["disk"])
-    vm.runs_on()
-    limit = lambda: monitor(vm, "query-block")[0]["inserted"]["bps_wr"]
+    vm = tiny_that_outruns_its_link(bed)
     move = bed.move_disks(vm, bandwidth_mbit=10)
     move.aborts("as fast as they are copied")
     assert not int(move.outcome(bed.a)["last_report"]["writes_slowed_ms"])
 
-    move = bed.move_disks(vm, bandwidth_mbit=10, may_slow_writes=True)
-    until(limit, "its writes to be limited")
-    cut = bed.fault("cut", move.path)
-    until(lambda: not limit(), "the limit to lapse")
-    bed.heal(cut)
-    bed.b.ask({"bandwidths": [{"migration": move.id, "mbit": 0}]})
+    with bed.in_rounds(vm, bandwidth_mbit=10, may_slow_writes=True) as move:
+        until(lambda: write_limit_of(vm), "its writes to be limited")
+        cut = bed.fault("cut", move.path)
+        until(lambda: not write_limit_of(vm), "the limit to lapse")
+        bed.heal(cut)
+        bed.b.ask({"bandwidths": [{"migration": move.id, "mbit": 0}]})
     move.completes()
     assert int(move.outcome(bed.a)["last_report"]["writes_slowed_ms"]) > 0
-    assert not limit()
+    leaves_nothing_in_qemu(vm)
+
+
+@with_linux
+def test_a_ferry_qemu_that_crashes_in_a_round_leaves_no_bitmap_and_no_limit() -> None:
+    bed = LocalAgents()
+    vm = tiny_that_outruns_its_link(bed)
+    with bed.in_rounds(vm, bandwidth_mbit=10, may_slow_writes=True) as move:
+        old = vm.pid(bed.a)
+
+        def is_caught_with_its_limit() -> bool:
+            plain.freeze(old)
+            if not (limit := write_limit_of(vm)):
+                os.kill(old, signal.SIGCONT)
+            return bool(limit)
+
+        until(lambda: write_limit_of(vm) and is_caught_with_its_limit(), "its limit")
+        plain.crash_process(bed, vm)
+        move.aborts()
+    leaves_nothing_in_qemu(vm)
+    bed.move_disks(vm).completes()
 
 
 @pytest.mark.parallel

@@ -46,6 +46,38 @@ TEST_F(HostMigrations, AGuestThatRulesHybridModeOutIsOfferedOnlyForPostcopy) {
   EXPECT_TRUE(guest->outbound());
 }
 
+TEST_F(HostMigrations, OnlyACopyOfLocalDisksOutlastsABriefObstacle) {
+  wire::Orders orders = move("m", wire::SOURCE);
+  wire::MigrationSpec& spec = *orders.mutable_migrate(0)->mutable_spec();
+  spec.mutable_vm()->mutable_machine();
+  spec.mutable_disks()->set_pool("local");
+  spec.mutable_disks()->add_blocks(1);
+  wire::DiskFile& file = *spec.mutable_disks()->add_files();
+  file.set_path("/pool/disk");
+  file.set_bytes(kPageBytes);
+  const auto guest = std::make_shared<FakeGuest>(actions, spec.vm(), Generation(1));
+  host->adopt(guest, {});
+  host->on_attached(guest);
+  *guest->says.mutable_disks() = spec.disks();
+  host->obey(orders);
+  ASSERT_TRUE(guest->outbound());
+  const auto is_aborted_after = [&](const char* obstacle, Duration time) {
+    actions.clear();
+    guest->says.set_unmovable(obstacle);
+    host->tick();
+    run_for(time);
+    host->tick();
+    return std::ranges::count(actions, "verdict") > 0;
+  };
+  EXPECT_FALSE(is_aborted_after("libvirtd is away", kPatienceOfADiskCopy - 1s));
+  EXPECT_FALSE(is_aborted_after("", 1s));
+  EXPECT_FALSE(is_aborted_after("a backup", kPatienceOfADiskCopy - 1s));
+  EXPECT_TRUE(is_aborted_after("a backup", 1s));
+  EXPECT_FALSE(is_aborted_after("", 1s));
+  static_cast<FakeMigration&>(*guest->outbound()).says.set_data_pages(1);
+  EXPECT_TRUE(is_aborted_after("a backup", 0s));
+}
+
 TEST_F(HostMigrations, ASourceWaitsForAsLongAsItIsToldTo) {
   create("vm");
   wire::Orders orders = move("m", wire::SOURCE);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/log.h"
@@ -9,6 +10,9 @@
 #include "wire/vm.h"
 
 namespace ferry::host {
+
+// How long a copy of a real VM's local disks waits for that VM, or for its QEMU.
+constexpr Duration kPatienceOfADiskCopy = 2min;
 
 // The Host's handle on one side of a running migration. The migration ends by itself, and then
 // calls Host::on_end() exactly once. Later calls to it do nothing.
@@ -26,6 +30,18 @@ class Migration {
             {"role", role_ == wire::SOURCE ? "source" : "destination"},
             {"source", spec_.source()},
             {"destination", spec_.destination()}};
+  }
+
+  // For a source: takes what its guest says now, and tells whether the move should be given up.
+  // Local disks may take hours, so their copy outlasts a restart of libvirtd, or a brief backup.
+  bool is_ended_by(const wire::GuestCondition& condition, Time now) {
+    if (condition.unmovable().empty()) {
+      unmovable_since_.reset();
+      return false;
+    }
+    if (!unmovable_since_) unmovable_since_ = now;
+    const bool copies_only_disks = spec_.has_disks() && report().data_pages() == 0;
+    return !copies_only_disks || now - *unmovable_since_ >= kPatienceOfADiskCopy;
   }
 
   // Still valid after the end, until the outcome has been taken.
@@ -60,6 +76,7 @@ class Migration {
   const wire::MigrationSpec spec_;
   const wire::Role role_;
   HandoverWindow handover_window_;
+  std::optional<Time> unmovable_since_;
 };
 
 using MigrationPtr = std::shared_ptr<Migration>;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/host/migration.h"
 #include "wire/guest.pb.h"
 #include "wire/packet.h"
 
@@ -14,8 +15,6 @@ using migration::DiskJob;
 using Kind = DiskJob::Kind;
 
 constexpr Duration kTimeToList = 5s;  // as for the guest's other answers
-// A copy may have taken hours, so it outlasts a restart of libvirtd, or a brief backup.
-constexpr Duration kPatienceForQemu = 2min;
 constexpr Duration kBetweenQuestions = 50ms;
 
 Result<> take_list(const wire::GuestStatus& status, uint64_t blocks, DiskJob& job) {
@@ -48,8 +47,9 @@ void MoveDisks::start(DiskJob job, Done done, const std::string& lock) {
     return post(thread, std::move(job), std::move(done), lock);
   }
   const bool is_patient = job.kind == Kind::kList && spec_.vm().has_machine();
-  const auto question = std::make_shared<Question>(Question{
-      Fd(), std::move(job), std::move(done), net::now() + (is_patient ? kPatienceForQemu : 0s)});
+  const auto question = std::make_shared<Question>(
+      Question{Fd(), std::move(job), std::move(done),
+               net::now() + (is_patient ? host::kPatienceOfADiskCopy : 0s)});
   runtime_.urgent.post([self = shared_from_this(), question] { self->ask_guest(question); });
 }
 

@@ -1,8 +1,11 @@
 """Real VMs whose disks are in their hosts' own pools."""
 
+import contextlib
 import json
+import os
+import signal
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 from tests.integration.rigs.agents import Move, until
 from tests.integration.rigs.real_vms import LinuxAgents, LinuxVm
@@ -47,8 +50,21 @@ class LocalAgents(LinuxAgents):
 
     def move_disks(self, vm: LinuxVm, to: Host | None = None, **spec: Any) -> Move:
         """As a leader does, it names the disks that the source reports."""
-        local = until(lambda: vm.condition().get("disks"), f"{vm.name}'s local disks")
-        return self.move(vm, to, **{"mode": "HYBRID", "disks": local} | spec)
+        return self.move(vm, to, **{"mode": "HYBRID", "disks": vm.condition()["disks"]} | spec)
+
+    @contextlib.contextmanager
+    def in_rounds(self, vm: LinuxVm, **spec: Any) -> Iterator[Move]:
+        """A move whose rounds go on until the block ends, since its destination starts no QEMU."""
+        spec = {"mode": "HYBRID", "disks": vm.condition()["disks"]} | spec
+        move = Move(self, vm, self.b, **spec).begin(wait=True)
+        find = lambda: [pid for name, _, pid in self.b.guests() if name == vm.name]
+        waiting = os.pidfd_open(until(find, "the destination's ferry-qemu")[0])
+        signal.pidfd_send_signal(waiting, signal.SIGSTOP)
+        move.repeat_order()
+        yield move
+        with contextlib.suppress(ProcessLookupError):  # the move has been aborted
+            signal.pidfd_send_signal(waiting, signal.SIGCONT)
+        os.close(waiting)
 
     def marks_become(self, vm: LinuxVm, *wanted: str) -> None:
         def states() -> tuple[str, ...] | None:
@@ -71,10 +87,14 @@ def position_of(move: Move) -> dict[str, int]:
 
 
 def reach_mib(move: Move, mib: int) -> None:
-    reach(move, lambda at: at["round"] > 0 or at["data_blocks"] >= mib * 256)
+    _reach(move, lambda at: at["round"] > 0 or at["data_blocks"] >= mib * 256)
 
 
-def reach(move: Move, is_there: Callable[[dict[str, int]], bool]) -> None:
+def reach_round(move: Move, number: int) -> None:
+    _reach(move, lambda at: at["round"] >= number)
+
+
+def _reach(move: Move, is_there: Callable[[dict[str, int]], bool]) -> None:
     def has_come() -> bool:
         ends = [each for each in move.destination.ask()["outcomes"] if each["id"] == move.id]
         assert not ends, (ends[0]["reason"], move.outcome(move.source)["reason"])

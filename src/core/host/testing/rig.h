@@ -14,7 +14,7 @@ struct FakeMigration final : Migration {
   FakeMigration(Actions& actions, const migration::Record& record, wire::Role role)
       : Migration(record.spec(), role), actions(actions) {}
 
-  wire::MigrationReport report() override { return {}; }
+  wire::MigrationReport report() override { return says; }
   void hold_handover(bool held) override { is_held = held; }
   void hand_over_by(Time time, bool urgent) override {
     deadline = time;
@@ -26,6 +26,7 @@ struct FakeMigration final : Migration {
   void refuse(const wire::Reason& reason) override { actions.push_back("refuse: " + reason.text); }
 
   Actions& actions;
+  wire::MigrationReport says;
   bool is_held = false;
   Time deadline;
   bool is_urgent = false;

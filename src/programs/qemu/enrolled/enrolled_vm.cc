@@ -75,8 +75,12 @@ EnrolledVm::EnrolledVm(const guest::Identity& identity, Domain& domain, Qmp& mon
     }
     life_.on_event(event);
   });
-  if (!domain_.host().pools.empty()) rounds_.start_afresh();
   if (notes_.stage == Stage::kFree) keep_domain();
+  if (!domain_.host().pools.empty()) {
+    rounds_.start_afresh();
+    // The planner learns of local disks only by the first look.
+    if (watches_domain_) std::ignore = domain_.describe();
+  }
   publish({});
 }
 

@@ -17,7 +17,6 @@ constexpr const char* kSocketName = "ferry-bitmaps.sock";
 constexpr uint64_t kBrakedWritesPerS = 20;
 constexpr Duration kBetweenTidyings = 1s;
 constexpr const char* kNotTracked = "its local disks are not being copied for this move";
-constexpr const char* kChanged = "its local disks have changed since the move was offered";
 
 List delayed(const std::string& why) {
   List list;
@@ -56,7 +55,7 @@ bool DiskRounds::is_offered(const std::string& id) const {
 Result<> DiskRounds::check_offer(const wire::MigrationSpec& spec) const {
   if (!wire::has_files(spec.disks())) return fail(kNotTracked);
   if (wire::are_same_files(spec.disks(), parts_.local_files())) return {};
-  return fail(kChanged);
+  return fail("its local disks have changed since the move was offered");
 }
 
 Result<> DiskRounds::begin(const wire::MigrationSpec& spec) {
@@ -87,8 +86,6 @@ Result<List> DiskRounds::list(const wire::GuestCommand::ListDisks& command) {
     if (const Result<> begun = begin(spec); !begun) return delayed(begun.error());
   }
   Move& move = move_.value();
-  // The stop would refuse it too, but perhaps only after hours.
-  if (!wire::are_same_files(move.disks, parts_.local_files())) return fail(kChanged);
   if (move.rounds.is_open(command.round())) {
     if (qemu == Qemu::kMustNotBeAsked) return delayed("it is stopped");
     if (qemu == Qemu::kAnswers) {

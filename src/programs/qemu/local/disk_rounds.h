@@ -32,8 +32,8 @@ class DiskRounds {
 
   explicit DiskRounds(Parts parts);
 
-  // For a QEMU that an earlier process has had, or that has replaced ours. Nothing in it is tracked,
-  // and tend() removes whatever it has of Ferry's.
+  // For a QEMU that an earlier process has had, or that has replaced ours. Nothing in it is
+  // tracked, and tend() removes whatever it has of Ferry's.
   void start_afresh();
 
   Result<wire::GuestStatus::DiskList> list(const wire::GuestCommand::ListDisks& command);

@@ -86,8 +86,8 @@ Result<> Vm::connect() {
   userfaultfd_ = Fd(::fcntl(ram_->userfaultfd(), F_DUPFD_CLOEXEC, 0));
   if (identity_.incoming) return prepare_to_load();
   take_as_it_is();
-  // The planner learns of sanlock only with the VM's other needs, which the first look finds.
-  if (is_under_sanlock_) std::ignore = domain_.describe();
+  // The planner learns of sanlock and of local disks only by the first look.
+  if (is_under_sanlock_ || !domain_.host().pools.empty()) std::ignore = domain_.describe();
   return {};
 }
 
