@@ -198,8 +198,18 @@ void Checker::on_ledger_broken(const std::string& name) {
       std::max(vm.owner->block.inbound.epoch, vm.images.back()->block.inbound.epoch);
 }
 
+bool Checker::has_outrun_its_links(const std::string& vm) const {
+  const auto is_recent = [&](const auto& move) { return stage_.scheduler.now() - move.second < 10min; };
+  return knows(vm) && vms_.at(vm).outran_at.size() >= 2 &&
+         std::ranges::any_of(vms_.at(vm).outran_at, is_recent);
+}
+
 void Checker::on_end(const wire::Outcome& outcome, const migration::Record& speaker) {
-  const Vm& vm = vms_.at(outcome.vm());
+  Vm& vm = vms_.at(outcome.vm());
+  if (outcome.role() == wire::SOURCE && outcome.cause() == wire::GUEST_UNMOVABLE &&
+      outcome.migration().vm().has_disks()) {
+    vm.outran_at.emplace(outcome.id(), stage_.scheduler.now());
+  }
   const bool completed = outcome.result() == wire::Outcome::COMPLETED;
   demand(!completed || finished_.contains(outcome.id()), kTrueOutcome,
          "{} completed with pages missing", outcome.id());

@@ -75,6 +75,8 @@ class Checker {
   size_t count_written_pages() const { return written_.size(); }
   void forget_written_pages() { written_.clear(); }
   bool knows(const std::string& vm) const { return vms_.contains(vm); }
+  // Two of its sources have given up on its disks' rounds, and the second did so of late.
+  bool has_outrun_its_links(const std::string& vm) const;
   bool is_deleted(const std::string& vm) const { return knows(vm) && vms_.at(vm).deleted; }
 
  private:
@@ -97,6 +99,7 @@ class Checker {
     // The API may raise false alarms until the calm. What happens to the guest itself is checked as
     // ever.
     bool misreported = false;
+    std::map<std::string, Time> outran_at;     // by migration
     std::optional<uint64_t> ledger_broken_in;  // the destination's epoch when it was lost
   };
 

@@ -129,10 +129,12 @@ Disks::Copy& Disks::true_copy_on(Node node, const wire::MigrationSpec& move) {
 
 // The one that its waiting process was launched with, even if that has been set aside since.
 Disks::Copy& Disks::arriving_copy_on(Node node, const wire::MigrationSpec& move) {
-  for (auto copy = copies_.rbegin(); copy != copies_.rend(); ++copy) {
-    if (copy->node == node && copy->mark.arrived_by() == move.id()) return *copy;
-  }
-  return make(node, move.vm(), move.generation() + 1, move.id());
+  const auto found = std::ranges::find_if(copies_.rbegin(), copies_.rend(), [&](const Copy& copy) {
+    return copy.node == node && copy.mark.arrived_by() == move.id();
+  });
+  demand(found != copies_.rend(), "promise 6: no harm", "{} opens disks that no launch has made",
+         move.id());
+  return *found;
 }
 
 void Disks::carry_out(Node node, const wire::MigrationSpec& move, wire::Role role,

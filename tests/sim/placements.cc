@@ -96,6 +96,10 @@ void PlacementCheck::check_verdict(const fleet::Model& model, const fleet::Job& 
     const fleet::Members<fleet::Vm> named = model.vms_called(waiting.vm());
     if (named.size() != 1) continue;
     const fleet::Vm& vm = **named.begin();
+    if (world_.checker.has_outrun_its_links(vm.spec->vm()) &&
+        waiting.reason().find("as fast as they are copied") != std::string::npos) {
+      continue;
+    }
     for (const auto& [name, host] : model.hosts()) {
       if (&host == &vm.host() || !world_.placements.allows(job, vm, name)) continue;
       const auto require = [&](bool holds, std::string_view objection) {

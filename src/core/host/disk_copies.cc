@@ -18,6 +18,15 @@ const Guest* DiskCopies::guest_of(const Mark& mark) const {
   return found == guests_.end() ? nullptr : found->second.get();
 }
 
+// A guest that is still being launched knows nothing of the copy, for an old store may have ordered
+// it again. One whose process has ended will never run here again.
+const Guest* DiskCopies::user_of(const Mark& mark) const {
+  const Guest* guest = guest_of(mark);
+  if (guest == nullptr || !guest->has_process()) return nullptr;
+  const Guest::Stage stage = guest->stage();
+  return stage == Guest::Stage::kAdmitted || stage == Guest::Stage::kLaunched ? nullptr : guest;
+}
+
 wire::DiskMark::State DiskCopies::due_state(const Mark& mark) const {
   const Guest* guest = guest_of(mark);
   if (mark.state() == Mark::SET_ASIDE || (guest && guest->stage() == Guest::Stage::kFound)) {
@@ -31,27 +40,32 @@ wire::DiskMark::State DiskCopies::due_state(const Mark& mark) const {
     const bool runs = state == wire::GuestReport::RUNNING || state == wire::GuestReport::SPLIT;
     return runs ? Mark::CURRENT : Mark::ARRIVING;
   }
-  if (guest) {
+  if (const Guest* user = user_of(mark)) {
     // Its records outlast an agent, and show that it was given back or never left.
-    const bool has_stayed = !guest->outbound() && !guest->is_handed_over();
+    const bool has_stayed = !user->outbound() && !user->is_handed_over();
     return has_stayed ? Mark::CURRENT : mark.state();
   }
-  if (const auto order = ordered_.find(key_of(mark)); order != ordered_.end()) {
-    return state_by(order->second, mark);
-  }
+  const auto order = ordered_.find(key_of(mark));
   const auto known = after_move_.find(mark.leaving_by());
-  return known == after_move_.end() ? mark.state() : known->second;
+  // A deletion comes second, so that it keeps no files in doubt that are known to be true or stale.
+  if (known != after_move_.end() &&
+      (order == ordered_.end() || order->second.state() == Mark::SET_ASIDE)) {
+    return known->second;
+  }
+  return order == ordered_.end() ? mark.state() : state_by(order->second, mark);
 }
 
 // A destination that has lost its guest in the move keeps its mark. That shows a leader that the
-// source's copy is not the true one.
+// source's copy is not the true one. The VM may be started there again, as a later generation.
 bool DiskCopies::needs_no_mark(const Mark& mark) const {
   if (!wire::has_files(mark.disks()) || mark.state() == Mark::KEPT) return false;
-  const Guest* guest = guest_of(mark);
   const bool is_current = mark.state() == Mark::CURRENT;
   if (!mark.is_sources()) {
-    return is_current && guest && !guest->inbound() && guest->state() == wire::GuestReport::RUNNING;
+    const auto found = guests_.lower_bound(key_of(mark));
+    return is_current && found != guests_.end() && found->first.first.value == mark.vm() &&
+           !found->second->inbound() && found->second->state() == wire::GuestReport::RUNNING;
   }
+  const Guest* guest = user_of(mark);
   if (!guest) return is_current;
   const MigrationPtr& move = guest->outbound();
   return move ? move->spec().id() != mark.arrived_by() : !guest->is_handed_over();
@@ -71,7 +85,7 @@ void DiskCopies::tick() {
     const Mark::State due = due_state(mark);
     // Promise 6: anybody could start a VM from files that are at their paths.
     const bool is_exposed = due == Mark::LEAVING && wire::has_files(mark.disks()) &&
-                            !mark.is_withdrawn() && !guest_of(mark);
+                            !mark.is_withdrawn() && !user_of(mark);
     if (due != mark.state() || is_exposed) machine_.replace_mark(mark, due);
   }
   if (!view.has_looked) return;

@@ -41,6 +41,8 @@ class DiskCopies {
   bool needs_no_mark(const Mark& mark) const;
   static Mark::State state_by(const wire::SettleDisks& order, const Mark& mark);
   const Guest* guest_of(const Mark& mark) const;
+  // That guest, if it may run on the copy.
+  const Guest* user_of(const Mark& mark) const;
 
   Machine& machine_;
   const Guests& guests_;

@@ -101,6 +101,45 @@ TEST_F(LocalFiles, InDoubtAreWithdrawnAndKeepTheirHostUnsafe) {
   EXPECT_FALSE(is_safe());
 }
 
+TEST_F(LocalFiles, AreWithdrawnOnceTheirHandedOverProcessHasEnded) {
+  commit();
+  host->on_exit(newest, "killed");
+  ASSERT_EQ(host->report().guests_size(), 1);
+  EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
+  EXPECT_TRUE(mark.is_withdrawn());
+}
+
+// As a store that was restored from a backup may order.
+TEST_F(LocalFiles, StayInDoubtThoughTheirGuestIsOrderedAgain) {
+  wire::Orders orders;
+  *orders.add_create()->mutable_spec() = spec_of("vm");
+  host->obey(orders);
+  ASSERT_EQ(host->report().guests_size(), 1);
+  EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
+  EXPECT_TRUE(mark.is_withdrawn());
+}
+
+TEST_F(LocalFiles, ThatAreKnownToBeTrueKeepTheirPathsThoughTheirGuestIsDeleted) {
+  end_source(wire::Outcome::LOST, wire::DIED_BEFORE_COMMIT);
+  settle_as_set_aside(/*deletes_files=*/false);
+  EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
+  EXPECT_EQ(state_after_a_tick(), Mark::UNMARKED);
+}
+
+// It would go on to call the files true after that guest had moved away.
+TEST_F(LocalFiles, OfALostGuestNeedNoMarkOnceItIsStartedThereAgain) {
+  mark.set_is_sources(false);
+  mark.set_state(Mark::CURRENT);
+  create("wm");
+  EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
+  wire::Orders orders;
+  *orders.add_create()->mutable_spec() = spec_of("vm");
+  orders.mutable_create(0)->mutable_spec()->set_restarted_as(3);
+  host->obey(orders);
+  host->on_attached(newest);
+  EXPECT_EQ(state_after_a_tick(), Mark::UNMARKED);
+}
+
 TEST_F(LocalFiles, InDoubtOutlastTheirGuestsDeletionUntilAnOperatorDeletesThemToo) {
   settle_as_set_aside(/*deletes_files=*/false);
   EXPECT_EQ(state_after_a_tick(), Mark::KEPT);
@@ -169,6 +208,14 @@ TEST_F(LocalDisks, StayInDoubtThoughTheirMoveIsOrderedAgainAfterAReboot) {
   disks.add_blocks(1);
   host->obey(orders);
   ASSERT_EQ(host->report().outcomes().at(0).result(), wire::Outcome::ABORTED);
+  EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
+}
+
+TEST_F(LocalDisks, StayInDoubtThoughTheirGuestIsOrderedAgain) {
+  wire::Orders orders;
+  *orders.add_create()->mutable_spec() = spec_of("vm");
+  host->obey(orders);
+  ASSERT_EQ(host->report().guests_size(), 1);
   EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
 }
 

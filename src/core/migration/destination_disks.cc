@@ -52,6 +52,8 @@ void Destination::keep_disks(Time now) {
   using Goal = DiskReceiver::Goal;
   if (!disks_ || (phase() != DestinationPhase::kPrepared && phase() != DestinationPhase::kRefused))
     return;
+  // A model's copy is made by its launch.
+  if (phase() == DestinationPhase::kPrepared && !prepared_ && !spec().has_disks()) return;
   const auto work = [&] {
     Goal goal = loading() ? Goal::kMark : Goal::kCopy;
     if (phase() == DestinationPhase::kRefused) goal = Goal::kUnmark;

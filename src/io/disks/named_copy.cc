@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
 #include <utility>
 
 #include "base/files.h"
+#include "wire/disks.h"
 
 namespace ferry::disks {
 namespace {
@@ -85,23 +87,24 @@ bool lies_in(const fs::path& path, const fs::path& folder) {
 // aside. The after-move command then removes the device.
 Result<> check_not_stale(const fs::path& pool, const std::string& path) {
   std::error_code error;
+  const fs::path target = fs::canonical(path, error);
   for (fs::directory_iterator folder(pool, error), end; !error && folder != end;
        folder.increment(error)) {
+    if (std::ranges::count(folder->path().filename().string(), '@') != 2) continue;
+    const auto text = read_file_if_present(folder->path() / kMarkFile);
+    if (text && !text->has_value()) continue;
     Mark mark;
-    if (std::ranges::count(folder->path().filename().string(), '@') != 2 ||
-        !mark.ParseFromString(read_file(folder->path() / kMarkFile).value_or("")) ||
-        mark.state() == Mark::CURRENT) {
-      continue;
-    }
-    for (int disk = 0; disk < mark.disks().files_size(); ++disk) {
-      const File& file = mark.disks().files(disk);
-      const bool is_its_file =
-          file.kind() == File::DEVICE
-              ? file.path() == path && mark.state() != Mark::SET_ASIDE
-              : is_same_file(fs::path(path), DiskFiles::path_of(folder->path(), disk));
+    const bool is_read = text && mark.ParseFromString(text->value()) && mark.has_disks();
+    if (is_read && mark.state() == Mark::CURRENT) continue;
+    for (int disk = 0; disk < (is_read ? mark.disks().files_size() : wire::kMostDisks); ++disk) {
+      const File& file = is_read ? mark.disks().files(disk) : File::default_instance();
+      const bool is_its_file = file.kind() == File::DEVICE
+                                   ? file.path() == path && mark.state() != Mark::SET_ASIDE
+                                   : is_same_file(target, DiskFiles::path_of(folder->path(), disk));
       if (file.kind() == File::BASE || !is_its_file) continue;
-      return fail(fmt::format("{} may be a stale copy: it is marked {} in {}", path,
-                              Mark::State_Name(mark.state()), folder->path().string()));
+      return fail(fmt::format("{} may be a stale copy: its mark in {} is {}", path,
+                              folder->path().string(),
+                              is_read ? Mark::State_Name(mark.state()) : "unreadable"));
     }
   }
   return {};
@@ -188,6 +191,11 @@ Result<DiskFiles> NamedCopy::open_to_read() const {
                                                          : open_at_path(disk, /*is_direct=*/true);
     if (!found) return fail(found.error());
     if (!*found) return fail(path + " is gone");
+    if (file(disk).kind() == File::DEVICE) {
+      const Result<bool> is_shared = has_stamp(disk, *found);
+      if (!is_shared) return fail(is_shared.error());
+      if (*is_shared) return fail(path + " has the destination's stamp, so both hosts share it");
+    }
     if (is_own(disk)) {
       const std::string opened = fmt::format("/proc/self/fd/{}", found->get());
       const fs::path link = link_of(disk);
@@ -231,6 +239,15 @@ Result<> NamedCopy::check_paths_free(const std::vector<fs::path>& earlier) const
   return {};
 }
 
+Result<bool> NamedCopy::has_stamp(int disk, const Fd& device) const {
+  const std::string stamp = fmt::format("ferry {}\n", mark_.arrived_by());
+  migration::DiskBlock first{};
+  if (::pread(device.get(), &first, sizeof first, 0) < 0) {
+    return fail_with_errno("can't read " + file(disk).path());
+  }
+  return std::memcmp(&first, stamp.data(), std::min(stamp.size(), sizeof first)) == 0;
+}
+
 // The stamp is the before-move command's word that the device is new, and for this very move. The
 // copy overwrites it, so an empty file in the folder keeps that word for the next agent.
 Result<Fd> NamedCopy::claim_device(int disk) const {
@@ -238,12 +255,9 @@ Result<Fd> NamedCopy::claim_device(int disk) const {
   const Result<bool> is_claimed = is_there(link_of(disk));
   if (!is_claimed) return fail(is_claimed.error());
   if (!device || *is_claimed) return device;
-  const std::string stamp = fmt::format("ferry {}\n", mark_.arrived_by());
-  std::string found(stamp.size(), '\0');
-  if (::pread(device->get(), found.data(), found.size(), 0) < 0) {
-    return fail_with_errno("can't read " + file(disk).path());
-  }
-  if (found != stamp) {
+  const Result<bool> is_stamped = has_stamp(disk, *device);
+  if (!is_stamped) return fail(is_stamped.error());
+  if (!*is_stamped) {
     return fail(file(disk).path() + " was not stamped for this move by the before-move command");
   }
   const Result<> claimed = write_file(link_of(disk), "", Readers::kOwner);
@@ -366,21 +380,25 @@ Result<> NamedCopy::publish() const {
   return {};
 }
 
+Result<> NamedCopy::check_unwritten() const {
+  for (int disk = 0; disk < count(); ++disk) {
+    if (!is_own(disk)) continue;
+    const Fd linked(::open(link_of(disk).c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+    if (!linked && errno != ENOENT) return fail_with_errno("can't open " + link_of(disk).string());
+    if (linked && is_being_written(linked)) {
+      return fail(file(disk).path() + " may be a stale copy, but a QEMU is writing it");
+    }
+  }
+  return {};
+}
+
 // Nothing is taken unless all can be.
 Result<> NamedCopy::withdraw() const {
-  std::vector<int> ours;
+  if (Result<> unwritten = check_unwritten(); !unwritten) return unwritten;
   for (int disk = 0; disk < count(); ++disk) {
     const Result<bool> is_linked = is_own(disk) ? is_there(link_of(disk)) : Result<bool>(false);
     if (!is_linked) return fail(is_linked.error());
     if (!*is_linked) continue;
-    const Fd linked(::open(link_of(disk).c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-    if (!linked) return fail_with_errno("can't open " + link_of(disk).string());
-    if (is_being_written(linked)) {
-      return fail(file(disk).path() + " may be a stale copy, but a QEMU is writing it");
-    }
-    ours.push_back(disk);
-  }
-  for (const int disk : ours) {
     const std::string& path = file(disk).path();
     const Result<Fd> folder = open_folder_of(disk, Missing::kIsNothing);
     if (!folder) return fail(folder.error());

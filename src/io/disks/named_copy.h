@@ -22,7 +22,7 @@ Result<> check_not_stale(const std::filesystem::path& pool, const std::string& p
 // mark is about, whatever happens to the path. So these rules keep every other file from harm:
 //
 // - A destination writes only files that it has made in the folder, and block devices that were
-//   stamped for this move.
+//   stamped for this move. A source that finds that stamp on its own device sends nothing.
 // - A path is given only by link(), which replaces nothing, and through no symbolic link.
 // - A path is taken away only from the folder's own file, and not while a QEMU writes that.
 // - A base is never changed or taken from its path.
@@ -57,6 +57,8 @@ class NamedCopy {
   // power once they have succeeded.
   Result<> publish() const;
   Result<> withdraw() const;
+  // Fails while a QEMU writes one of them.
+  Result<> check_unwritten() const;
 
  private:
   enum class Missing { kIsMade, kIsNothing };  // a folder on a file's way
@@ -69,6 +71,7 @@ class NamedCopy {
   // No descriptor, if there is nothing at its path.
   Result<Fd> open_at_path(int disk, bool is_direct = false) const;
   Result<Fd> open_device(int disk, int flags) const;
+  Result<bool> has_stamp(int disk, const Fd& device) const;
   Result<Fd> claim_device(int disk) const;
   Result<Fd> make_file(int disk, bool has_begun) const;
   // False if another file has that path.

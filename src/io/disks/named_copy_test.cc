@@ -20,6 +20,13 @@ constexpr Duration kToday = 1000 * 24h;
 
 std::string error_of(const auto& result) { return result ? "" : result.error(); }
 
+Fd open_as_qemu(const fs::path& path) {
+  Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = 101, .l_len = 1};
+  FERRY_CHECK(::fcntl(file.get(), F_OFD_SETLK, &lock) == 0);
+  return file;
+}
+
 // One host's pool. A real VM has the same paths on both hosts, and here each has its own.
 class TestHost {
  public:
@@ -237,12 +244,30 @@ TEST_F(ARealVmsFiles, ComeBackThoughTheirAgentDiedBeforeItNotedTheirWithdrawal) 
 
 TEST_F(ARealVmsFiles, KeepTheirPathsWhileAQemuWritesOne) {
   leave();
-  const Fd qemus(::open((source.pool / "vm/top").c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = 101, .l_len = 1};
-  ASSERT_EQ(::fcntl(qemus.get(), F_OFD_SETLK, &lock), 0);
+  const Fd qemus = open_as_qemu(source.pool / "vm/top");
   EXPECT_THAT(error_of(source.become(Mark::SET_ASIDE)), HasSubstr("writing"));
   EXPECT_EQ(source.only_mark().state(), Mark::LEAVING);
   EXPECT_EQ(source.text_of("vm/raw"), raw);
+}
+
+TEST_F(ARealVmsFiles, OutlastTheGracePeriodWhileAQemuWritesOne) {
+  leave();
+  ASSERT_TRUE(source.become(Mark::SET_ASIDE));
+  Fd qemus = open_as_qemu(source.pool / "vm@1@m/disk0");
+  source.pools->refresh(kToday + Pools::kGracePeriod);
+  EXPECT_EQ(source.text_of("vm@1@m/disk0"), raw);
+  qemus = Fd();
+  source.pools->refresh(kToday + Pools::kGracePeriod);
+  EXPECT_FALSE(fs::exists(source.pool / "vm@1@m"));
+}
+
+TEST_F(ARealVmsFiles, AreKnownAsStaleThroughALinkOrWithADamagedMark) {
+  leave();
+  fs::create_symlink(source.pool / "vm@1@m/disk0", source.pool / "link");
+  EXPECT_THAT(error_of(check_not_stale(source.pool, source.pool / "link")), HasSubstr("LEAVING"));
+  source.put("vm@1@m/mark", "damaged");
+  EXPECT_THAT(error_of(check_not_stale(source.pool, source.pool / "vm/top")), HasSubstr("stale"));
+  EXPECT_TRUE(check_not_stale(source.pool, source.pool / "bases/base"));
 }
 
 // Its mark would become CURRENT once the VM had gone, and give the stale files their paths back.

@@ -29,6 +29,10 @@ std::string name_of(const Mark& mark) {
   return fmt::format("{}@{}@{}", mark.vm(), mark.generation(), mark.arrived_by());
 }
 
+std::string claim_of(const HostId& host, const std::string& pool) {
+  return fmt::format("{} {}\n", host.value, pool);
+}
+
 int64_t bytes_of(const wire::LocalDisks& disks) {
   return static_cast<int64_t>(wire::has_files(disks) ? wire::mib_of(disks) * kMiB
                                                      : wire::blocks_of(disks) * kPageBytes);
@@ -94,13 +98,13 @@ Pools::Pools(HostId owner, const std::map<std::string, fs::path>& folders,
     : owner_(std::move(owner)), device_folders_(std::move(device_folders)) {
   const MutexLock lock(mutex_);
   for (const auto& [name, folder] : folders) pools_[name].folder = (folder / "").parent_path();
-  has_looked_ = folders.empty();
 }
 
 wire::PoolsView Pools::view() const {
   const MutexLock lock(mutex_);
-  wire::PoolsView view{.has_looked = has_looked_};
+  wire::PoolsView view;
   for (const auto& [name, pool] : pools_) {
+    view.has_looked &= pool.is_known;
     wire::DiskPool& shown = view.pools.emplace_back();
     shown.set_name(name);
     shown.set_free_mib(pool.trouble.empty() ? pool.free_bytes / kMiB : 0);
@@ -122,7 +126,7 @@ Result<fs::path> Pools::folder_of(const std::string& pool) const {
 
 // The pool's folder is never made, since its storage may have yet to be mounted.
 Result<> Pools::check_owner(const std::string& name, const fs::path& pool) const {
-  const std::string ours = fmt::format("{} {}\n", owner_.value, name);
+  const std::string ours = claim_of(owner_, name);
   if (::faccessat(AT_FDCWD, pool.c_str(), F_OK, AT_EACCESS) != 0) {
     return fail_with_errno(pool.string());
   }
@@ -131,6 +135,12 @@ Result<> Pools::check_owner(const std::string& name, const fs::path& pool) const
   if (!owner->has_value()) return write_file_durably(pool / kOwnerFile, ours, Readers::kEveryone);
   if (**owner == ours) return {};
   return fail(pool.string() + " belongs to another host or pool, as its file 'owner' says");
+}
+
+// By this host, which claims a pool before it makes any copy there.
+bool Pools::is_never_used(const std::string& name, const fs::path& pool) const {
+  const auto owner = read_file_if_present(pool / kOwnerFile);
+  return owner && *owner != claim_of(owner_, name) && list(pool);
 }
 
 // A folder without a mark is not ours. One whose mark is damaged is left alone, and keeps no other
@@ -204,10 +214,11 @@ void Pools::refresh(Duration unix_now) {
     for (const auto& [folder, mark] : marks) {
       const bool is_removed =
           ::faccessat(AT_FDCWD, folder.c_str(), F_OK, AT_EACCESS) != 0 && errno == ENOENT;
-      const bool is_due = mark.state() == Mark::SET_ASIDE && mark.set_aside_at_s() <= due_at_s;
+      const bool is_due = mark.set_aside_at_s() <= due_at_s && may_delete(folder, mark);
       if (sound && (is_removed || is_due)) sound = erase(folder);
     }
     if (sound) sound = read_marks(name, pool.folder);
+    const bool is_known = pool.is_known || sound || is_never_used(name, pool.folder);
     if (sound && ::faccessat(AT_FDCWD, pool.folder.c_str(), W_OK, AT_EACCESS) != 0) {
       sound = fail_with_errno(pool.folder.string());
     }
@@ -217,9 +228,14 @@ void Pools::refresh(Duration unix_now) {
     }
     const MutexLock relock(mutex_);
     pools_.at(name).trouble = sound ? "" : sound.error();
+    pools_.at(name).is_known = is_known;
   }
-  lock.lock();
-  has_looked_ = true;
+}
+
+// Somebody may have started a VM from a copy's own folder, to get its data back.
+bool Pools::may_delete(const fs::path& folder, const Mark& mark) const {
+  return mark.state() == Mark::SET_ASIDE &&
+         NamedCopy({folder.parent_path(), folder, device_folders_}, mark).check_unwritten();
 }
 
 // The mark goes last, so that a deletion which is cut short is taken up again.
@@ -242,7 +258,7 @@ Result<> Pools::make_room(const wire::LocalDisks& disks, const fs::path& pool) {
   if (!measured) return fail(measured.error());
   std::multimap<uint64_t, std::pair<fs::path, int64_t>> by_age;
   for (const auto& [folder, mark] : marks_in(pool)) {
-    if (mark.state() != Mark::SET_ASIDE) continue;
+    if (!may_delete(folder, mark)) continue;
     by_age.emplace(mark.set_aside_at_s(), std::pair(folder, allocated_bytes(folder, mark)));
   }
   int64_t free = *measured;
@@ -287,6 +303,15 @@ Result<DiskFiles> Pools::create(const Mark& mark) {
   if (made) made = make_folder(folder, mark);
   if (!made) return fail(made.error());
   return DiskFiles::open(folder, mark.disks(), DiskFiles::Use::kCreate);
+}
+
+Result<DiskFiles> Pools::reopen(const Mark& mark) {
+  const Result<fs::path> pool = folder_of(mark.disks().pool());
+  if (!pool) return fail(pool.error());
+  if (!marks_in(*pool).contains(*pool / name_of(mark))) {
+    return fail("its copy of the disks is gone");
+  }
+  return create(mark);
 }
 
 Result<> Pools::make_folder(const fs::path& folder, const Mark& mark) {

@@ -22,9 +22,9 @@ namespace ferry::disks {
 // - Only a folder whose mark says SET_ASIDE is ever deleted, or one that has only second names for
 //   a real VM's true files. NamedCopy has the rules for those.
 //
-// view() never waits for a disk, and may be called on any thread. Of the others, refresh() and
-// create() share one thread. The three that change marks or paths share another, so that no
-// deletion can delay them, since a stopped guest waits for a mark.
+// view() never waits for a disk, and may be called on any thread. Of the others, refresh(),
+// create() and reopen() share one thread. The three that change marks or paths share another, so
+// that no deletion can delay them, since a stopped guest waits for a mark.
 class Pools {
  public:
   static constexpr Duration kGracePeriod = 24h;
@@ -39,6 +39,9 @@ class Pools {
   // Makes a copy with that mark, ARRIVING or CURRENT. It also opens one that was made for the same
   // migration. A mark that `is_sources` is put on a real VM's own files, which it opens to read.
   Result<DiskFiles> create(const wire::DiskMark& mark);
+  // The same, but fails if that copy is gone: a process may have its files open, and would never
+  // see new ones.
+  Result<DiskFiles> reopen(const wire::DiskMark& mark);
   // Opens the true copy, for reading. On any thread.
   Result<DiskFiles> read(const std::string& vm, uint64_t generation) const;
 
@@ -58,6 +61,7 @@ class Pools {
   struct Pool {
     std::filesystem::path folder;
     bool is_read = false;
+    bool is_known = false;  // it hides no copy of ours
     std::string trouble = "it has yet to be read";
     uint64_t free_bytes = 0;
   };
@@ -65,6 +69,7 @@ class Pools {
 
   Result<std::filesystem::path> folder_of(const std::string& pool) const;
   Result<> check_owner(const std::string& name, const std::filesystem::path& pool) const;
+  bool is_never_used(const std::string& name, const std::filesystem::path& pool) const;
   Result<> read_marks(const std::string& name, const std::filesystem::path& pool);
   Marks marks_in(const std::filesystem::path& pool) const;
   Result<int64_t> measure(const std::string& name, const std::filesystem::path& pool);
@@ -75,6 +80,7 @@ class Pools {
   Result<> set_leaving(const wire::DiskMark& next);
   Result<> move_files(const wire::DiskMark& old, wire::DiskMark::State state) const;
   Result<> save(const std::filesystem::path& folder, const wire::DiskMark& mark);
+  bool may_delete(const std::filesystem::path& folder, const wire::DiskMark& mark) const;
   Result<> erase(const std::filesystem::path& folder);
 
   const HostId owner_;
@@ -84,7 +90,6 @@ class Pools {
   Marks marks_ FERRY_GUARDED_BY(mutex_);
   // The copies whose storage may have another mark than `marks_`.
   std::set<std::filesystem::path> unsure_ FERRY_GUARDED_BY(mutex_);
-  bool has_looked_ FERRY_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace ferry::disks

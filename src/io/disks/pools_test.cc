@@ -115,6 +115,28 @@ TEST_F(APool, LetsItsOtherGuestsLeaveThoughOneMarkIsDamaged) {
   EXPECT_TRUE(pools->set_mark(mark_of(Mark::LEAVING)));
 }
 
+// Its host is then not safe to reboot.
+TEST_F(APool, ThatMayHideACopyInDoubtHasNotBeenLookedAt) {
+  ASSERT_TRUE(write_file(folder / "other@1@" / "mark", "damaged", Readers::kOwner));
+  start_agent();
+  EXPECT_FALSE(pools->view().has_looked);
+  start_agent("there");
+  EXPECT_TRUE(pools->view().has_looked);
+  fs::remove_all(folder);
+  start_agent();
+  EXPECT_FALSE(pools->view().has_looked);
+  fs::create_directory(folder);
+  pools->refresh(kToday);
+  EXPECT_TRUE(pools->view().has_looked);
+}
+
+TEST_F(APool, MakesNoCopyForAMoveThatOnlyReopensOne) {
+  EXPECT_THAT(pools->reopen(mark_of(Mark::ARRIVING)).error(), HasSubstr("gone"));
+  EXPECT_TRUE(pools->view().marks.empty());
+  ASSERT_TRUE(pools->create(mark_of(Mark::ARRIVING)));
+  EXPECT_TRUE(pools->reopen(mark_of(Mark::ARRIVING)));
+}
+
 TEST_F(APool, FindsTheCopiesOfStorageThatIsMountedLate) {
   const fs::path copy = pools->create(mark_of(Mark::CURRENT)).value().folder();
   fs::rename(copy, folder / "away");

@@ -89,10 +89,18 @@ Result<> MoveDisks::carry_out(DiskJob& job, const std::string& lock) {
 Result<> MoveDisks::open(DiskJob& job) {
   disks::Pools& pools = runtime_.disks.pools();
   const bool is_source = role_ == wire::SOURCE;
-  Result<disks::DiskFiles> files =
-      is_source && !spec_.has_disks()
-          ? pools.read(spec_.vm().vm(), spec_.generation())
-          : pools.create(mark_for(is_source ? wire::DiskMark::CURRENT : wire::DiskMark::ARRIVING));
+  const auto open_files = [&] {
+    if (is_source) {
+      return spec_.has_disks() ? pools.create(mark_for(wire::DiskMark::CURRENT))
+                               : pools.read(spec_.vm().vm(), spec_.generation());
+    }
+    // A model's launch makes its copy. A real VM's is made here, unless its QEMU may have started.
+    const wire::DiskMark mark = mark_for(wire::DiskMark::ARRIVING);
+    const std::filesystem::path sign = guests_folder_ / wire::kDisksArrivedFile;
+    const bool may_create = spec_.has_disks() && ::access(sign.c_str(), F_OK) != 0;
+    return may_create ? pools.create(mark) : pools.reopen(mark);
+  };
+  Result<disks::DiskFiles> files = open_files();
   if (!files) return fail(files.error());
   const std::filesystem::path& folder = files_.emplace(std::move(*files)).folder();
   if (is_source) return {};
