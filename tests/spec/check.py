@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from mutants import BUGS, CYCLE, DISKS, VERDICTS
+from mutants import BUGS, CYCLE, DISKS, PATHS, VERDICTS
 
 
 class Size(NamedTuple):
@@ -25,8 +25,8 @@ class Size(NamedTuple):
         mode = "hybrid" + " with digests" * self.digests if self.hybrid else "postcopy"
         if self.model == VERDICTS:
             return f"the leader's verdicts, faults {self.faults}"
-        if self.model == DISKS:
-            return f"a disk, faults {self.faults}" + ", cycles" * self.cycles
+        if subject := {DISKS: "a disk", PATHS: "a file's paths"}.get(self.model):
+            return f"{subject}, faults {self.faults}" + ", cycles" * self.cycles
         return f"{mode}, pages {self.pages}, faults {self.faults}" + ", cycles" * self.cycles
 
 
@@ -37,6 +37,7 @@ QUICK = [
     Size(faults=1, hybrid=True, pages=1, cycles=True, digests=True),
     Size(faults=2, hybrid=False, pages=1, cycles=False, model=VERDICTS),
     Size(faults=3, hybrid=False, pages=2, cycles=True, model=DISKS),
+    Size(faults=6, hybrid=False, pages=1, cycles=True, model=PATHS),
 ]
 DEEP = [
     Size(faults=1, hybrid=True, pages=2, cycles=True),

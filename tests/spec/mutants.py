@@ -5,6 +5,7 @@ from typing import NamedTuple
 CYCLE = "non-progress cycle"
 VERDICTS = "verdicts.pml"
 DISKS = "disks.pml"
+PATHS = "paths.pml"
 
 
 class Bug(NamedTuple):
@@ -472,6 +473,47 @@ BUGS += [
             "dst.mark != SET_ASIDE && (dst.phase == DEAD",
             "loses_no_confirmed_write",
             1,
+        ),
+    ]
+]
+
+BUGS += [
+    Bug(name, right, wrong, caught_by, faults, model=PATHS)
+    for name, right, wrong, caught_by, faults in [
+        (
+            "a guest that is ordered again is taken to have stayed",
+            "(src.guest == RUNS || src.guest == COMMITTED)",
+            "(src.guest == RUNS || src.guest == COMMITTED || src.guest == LAUNCHED)",
+            "gives_no_stale_file_a_path",
+            3,
+        ),
+        (
+            "a file stays at its path while its guest's image is kept",
+            "(src.guest == RUNS || src.guest == COMMITTED)",
+            "(src.guest == RUNS || src.guest == COMMITTED || src.guest == ENDED)",
+            "hides_stale_files",
+            2,
+        ),
+        (
+            "a destination with no mark is taken never to have had the guest",
+            "known == 0 && was_refused &&",
+            "known == 0 && dst.guest == GONE &&",
+            "gives_no_stale_file_a_path",
+            2,
+        ),
+        (
+            "a mark changes before its file has its path back",
+            "give_path(src); src.next = CURRENT",
+            "src.next = CURRENT",
+            "keeps_a_true_file",
+            1,
+        ),
+        (
+            "deleting a guest sets its doubtful file aside",
+            "withdraw(src, KEPT)",
+            "withdraw(src, SET_ASIDE)",
+            "keeps_a_true_file",
+            3,
         ),
     ]
 ]
