@@ -77,9 +77,9 @@ def verdict(options):
         return report(map(load, options.judge), options.all)
     if options.tamper:
         return tampering.try_all([load(path) for path in options.tamper], options.rows)
-    if {"real_vms", "enrolled", "first_moves"} & set(options.extras):
+    if {"real_vms", "enrolled", "first_moves", "local_files"} & set(options.extras):
         image.build()  # which needs the network
-    if "first_moves" in options.extras:
+    if {"first_moves", "local_files"} & set(options.extras):
         newer_qemu.fetch()
     if "mixed" in options.extras and not previous_release.IS_BUILT:
         ferry.build(previous_release.COMMIT)
@@ -117,7 +117,7 @@ parser.add_argument(
     "--all", action="store_true", help="print every breach, and not only the first of each kind"
 )
 options = parser.parse_args()
-if "mixed" in options.extras and {"disks", "limits", "flood"} & set(options.extras):
+if "mixed" in options.extras and {"disks", "local_files", "limits", "flood"} & set(options.extras):
     parser.error("the previous release has no local disks, owners' limits or refusals when busy")
 
 try:

@@ -18,6 +18,8 @@ It judges nothing: the rules do that, from the record alone. The record is a lis
     detour    a split guest's two hosts were cut apart, until its move ended or the time ran out
     mark      a copy of a local disk had one mark, from `since` to `until`
     copy      the verifier's word on the disk that a process left behind
+    local_vm  a real VM was given a local disk; base: a base was on that host, and last_base: what is there in the end
+    files     each copy of such a disk in the end, and how many of its blocks lack a confirmed write
     rest      the end: every process, its replay, and the jobs that would not end
 """
 
@@ -48,7 +50,7 @@ from tests.lab.fleet.host import GUEST_RECORD_DIR
 from tests.lab.linux import newer_qemu
 from tests.lab.plan import placement, scenario
 from tests.lab.plan.topology import API_PORT, MAIN
-from tests.promises import disk_watch, floods
+from tests.promises import disk_watch, floods, local_files
 
 OPERATOR_ADDRESS = "10.0.0.1"  # of this process, on the lab's network
 HOST_MIB = 160
@@ -79,7 +81,7 @@ SCENES = (
 )
 # What --with can add.
 EXTRAS = "late_request lost_store many_jobs real_vms enrolled defaults grey mixed policies".split()
-EXTRAS += ["first_moves", "disks", "limits"]
+EXTRAS += ["first_moves", "disks", "local_files", "limits"]
 # Each of these is played after every calm.
 INTERLUDES = "long_hang crowd wrong_cell old_store dead_pair detour dead_source lone_image".split()
 INTERLUDES += ["dead_agent", "kept_cordon", "flood"]
@@ -167,10 +169,10 @@ class Recorder:
             "fallback_mbit": 100 * (seed % 7 < 2),
         }
         flags["presume-lost-after-s"] = 5 if seed % 5 in (0, 4) else None
-        real = bool({"real_vms", "enrolled", "first_moves"} & set(extras))
-        if "first_moves" in extras:
+        real = bool({"real_vms", "enrolled", "first_moves", "local_files"} & set(extras))
+        if "first_moves" in extras or "local_files" in extras:
             newer_qemu.mount()  # under emulation, the dirty log of QEMU 7.2 is not used
-        shape["pools"] = "disks" in extras
+        shape["pools"] = "disks" in extras or "local_files" in extras
         size = {
             "hosts_per_rack": 4 + ("many_jobs" in extras),
             "host_memory_mib": HOST_MIB + 2 * REAL_MIB * real,
@@ -583,17 +585,33 @@ class Recorder:
         ):
             self.delete(draw, vm)
 
+    def emptiest_host(self):
+        """Of those in service, if any is."""
+        hosts = [host["id"] for host in self.hosts.values() if host["state"] == "in_service"]
+        used = lambda host: sum(vm["memory_mib"] for vm in self.guests_on(host))
+        return min(hosts, key=used, default=None)
+
+    def domain_on(self, draw, guest, host):
+        hardware = {}
+        if "local_files" in self.extras:
+            hardware = local_files.give_disk(self, guest.name, host, draw.choice(["raw", "qcow2"]))
+        return self.fleet.tenants.domain_of(guest, **hardware)
+
     def create_linux(self, draw, guest, labels, has_ended):
-        domain = self.fleet.tenants.domain_of(guest)
-        request = {"id": guest.name, "labels": labels, "domain": domain}
+        request = {"id": guest.name, "labels": labels}
+        if "local_files" in self.extras:
+            if not (host := self.emptiest_host()):
+                return False
+            request["host"] = host
+        request["domain"] = self.domain_on(draw, guest, request.get("host"))
         self.insist(draw, "create", "vms", guest.name, request)
         self.fleet.tenants.serve(guest, lambda: self.over.is_set() or has_ended())
         return True
 
-    def start_domain(self, guest, name):
+    def start_domain(self, draw, guest, name):
         """With plain libvirt. Returns its entry, which is kept true, or nothing if it did not start."""
         host, xml = self.fleet.hosts[name], sandbox.ROOT / f"{guest.name}.xml"
-        xml.write_text(self.fleet.tenants.domain_of(guest))
+        xml.write_text(self.domain_on(draw, guest, name))
         with self.busy[name]:
             if host.libvirt.virsh("define", xml) or host.libvirt.virsh("start", guest.name):
                 return None
@@ -611,9 +629,7 @@ class Recorder:
 
     def enrol_linux(self, draw, guest, labels, _):
         """Boots it outside Ferry, on the emptiest host in service, and enrols it as it runs."""
-        hosts = [host["id"] for host in self.hosts.values() if host["state"] == "in_service"]
-        used = lambda host: sum(vm["memory_mib"] for vm in self.guests_on(host))
-        if not (domain := hosts and self.start_domain(guest, min(hosts, key=used))):
+        if not (domain := (host := self.emptiest_host()) and self.start_domain(draw, guest, host)):
             return False
         self.fleet.tenants.serve(guest, lambda: self.over.is_set() or domain["gone"])
         request = {"hosts": domain["host"], "domains": guest.name, "labels": labels}
@@ -1891,6 +1907,8 @@ class Recorder:
             steps = (own := self.own_record(pid)) and own.last_access > rest["began"] - 1
             rest["processes"].append(process | {"replay": verdict, "steps": bool(steps)})
         disk_watch.check_copies(self)
+        if "local_files" in self.extras:
+            local_files.check_files(self)
         newest = max(event["id"] for events in rest["events"].values() for event in events)
         within(
             40,
@@ -1909,7 +1927,7 @@ class Recorder:
             self.park()
         self.spawn(self.watch_processes)
         self.spawn(self.watch_patches)
-        if "disks" in self.extras:
+        if "disks" in self.extras or "local_files" in self.extras:
             self.spawn(disk_watch.watch_marks, self)
         for _ in range(POPULATION):
             self.create(draw)
@@ -1943,6 +1961,8 @@ class Recorder:
             clients += [
                 self.spawn(self.keep_linux, bring) for _ in range(2 * (extra in self.extras))
             ]
+        if "local_files" in self.extras:
+            clients += [self.spawn(self.keep_linux, b) for b in (self.create_linux, self.enrol_linux)]
         end = time.time() + minutes * 60
         while time.time() < end:
             self.storm(min(STORM_S, max(5, end - time.time())))

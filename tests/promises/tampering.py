@@ -603,6 +603,19 @@ lie(243)(
         (mark, {"state": "LEAVING"}) for mark in h.entries["mark"] if mark["state"] == "SET_ASIDE"
     )
 )
+lie(disks.a_real_vms_confirmed_writes_are_kept)(
+    lambda h: ((c, {"wrong_blocks": 1}) for e in h.entries["files"] for c in disks.true_files(e))
+)
+lie(disks.a_real_vms_confirmed_writes_are_kept)(
+    lambda h: ((c, {"mark": "SET_ASIDE"}) for e in h.entries["files"] for c in disks.true_files(e))
+)
+lie(disks.only_a_true_file_is_at_its_path)(
+    lambda h: (
+        (c, {"has_path": True}) for e in h.entries["files"] for c in e["copies"] if not c["has_path"]
+    )
+)
+lie(246)(lambda h: ((b, {"digest": "other"}) for b in h.entries["last_base"] if b["digest"]))
+lie(246)(lambda h: ((b, {"digest": None}) for b in h.entries["last_base"] if b["digest"]))
 lie(255)(lambda h: ((c["answer"], {"job_s": 1e6}) for c in reports.tables(h)))
 lie(255)(lambda h: ((c["answer"]["moves"], {"ended": 0, "aborted": 0}) for c in reports.tables(h)))
 lie(255)(

@@ -495,6 +495,13 @@ BUGS += [
             2,
         ),
         (
+            "a file loses its path at the commit",
+            "(!src_has_user || has_heard)",
+            "src.guest != RUNS",
+            "shows_the_true_file",
+            1,
+        ),
+        (
             "a destination with no mark is taken never to have had the guest",
             "known == 0 && was_refused &&",
             "known == 0 && dst.guest == GONE &&",

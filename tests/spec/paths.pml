@@ -22,6 +22,7 @@ Copy src, dst;
 
 byte faults_left = FAULTS;
 mtype known;    /* the source's agent: what its copy is to become */
+bool has_heard; /* of the start */
 bool has_proof; /* the leader */
 bool was_refused;
 bool is_deleted;
@@ -45,12 +46,14 @@ inline move_step() {
      src.guest = COMMITTED; dst.is_stale = false; dst.guest = LOADS
   :: dst.guest == LOADS && dst.mark == ARRIVING -> dst.mark = CURRENT
   :: dst.guest == LOADS && dst.mark == CURRENT -> dst.guest = STARTED; src.is_stale = true
+  :: dst.guest == STARTED && src.guest == COMMITTED && !has_heard -> has_heard = true
   :: dst.guest == STARTED -> dst.guest = RUNS; has_proof = true
   :: (src.guest == COMMITTED || src.guest == ENDED) && has_proof ->
      src.guest = GONE; known = SET_ASIDE
   :: dst.guest == REFUSED && dst.mark == CURRENT -> dst.mark = ARRIVING
   :: dst.guest == REFUSED && dst.mark == ARRIVING -> dst.guest = GONE; was_refused = true
-  :: src.guest == COMMITTED && was_refused -> src.guest = RUNS; dst.is_stale = true
+  :: src.guest == COMMITTED && was_refused -> src.guest = RUNS; dst.is_stale = true;
+     check(shows_the_true_file, src.has_path)
   :: src.guest == ENDED && was_refused -> src.guest = GONE; known = CURRENT
   :: (dst.guest == WAITS || dst.guest == LOADS) && (src.guest == GONE || src.guest == LAUNCHED) ->
      dst.guest = REFUSED
@@ -63,7 +66,7 @@ inline agent_step() {
   if
   :: !is_idle(src) -> note(src)
   :: !is_idle(dst) -> note(dst)
-  :: is_idle(src) && src.mark == LEAVING && !src_has_user && !src.is_withdrawn ->
+  :: is_idle(src) && src.mark == LEAVING && (!src_has_user || has_heard) && !src.is_withdrawn ->
      withdraw(src, LEAVING)
   :: is_idle(src) && src.mark == LEAVING && !src_has_user && known == SET_ASIDE ->
      withdraw(src, SET_ASIDE)
@@ -101,9 +104,9 @@ inline leader_step() {
 inline fault_step() {
   if
   /* A loss of power, and a crash of the agent alone. */
-  :: fault(true) -> src.guest = GONE; src.next = 0; known = 0
+  :: fault(true) -> src.guest = GONE; src.next = 0; known = 0; has_heard = false
   :: fault(true) -> dst.guest = GONE; dst.next = 0; has_proof = false
-  :: fault(true) -> src.next = 0; known = 0
+  :: fault(true) -> src.next = 0; known = 0; has_heard = false
   :: fault(true) -> dst.next = 0
   :: fault(dst.guest == WAITS || dst.guest == LOADS) -> dst.guest = REFUSED
   :: fault(src.guest == COMMITTED) -> src.guest = ENDED
@@ -130,9 +133,9 @@ active proctype move() {
        :: leader_step()
        :: fault_step()
        :: timeout ->
-          /* A frozen QEMU keeps its file, since it may yet be given its VM back. */
+          /* A frozen QEMU keeps its file, for as long as it may be given its VM back. */
           check(hides_stale_files,
-                !is_exposed(dst) && (!is_exposed(src) || src.guest == COMMITTED));
+                !is_exposed(dst) && (!is_exposed(src) || (src.guest == COMMITTED && !has_heard)));
           check(shows_the_true_file,
                 src.has_path || dst.has_path || src.mark == LEAVING || src.mark == KEPT);
           break

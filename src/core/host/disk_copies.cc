@@ -71,6 +71,13 @@ bool DiskCopies::needs_no_mark(const Mark& mark) const {
   return move ? move->spec().id() != mark.arrived_by() : !guest->is_handed_over();
 }
 
+// A QEMU that is given its VM back opens the files again. That can't happen once its source has heard
+// of the start, and a split guest may be lost long after that.
+bool DiskCopies::may_need_paths(const Mark& mark) const {
+  const Guest* user = user_of(mark);
+  return user && !(user->outbound() && user->outbound()->report().state() == wire::TRANSFERRING);
+}
+
 // To delete a real VM has never deleted its files, and its owner may be about to start it anew.
 wire::DiskMark::State DiskCopies::state_by(const wire::SettleDisks& order, const Mark& mark) {
   if (order.state() != Mark::SET_ASIDE || !wire::has_files(mark.disks()) || order.deletes_files()) {
@@ -85,7 +92,7 @@ void DiskCopies::tick() {
     const Mark::State due = due_state(mark);
     // Promise 6: anybody could start a VM from files that are at their paths.
     const bool is_exposed = due == Mark::LEAVING && wire::has_files(mark.disks()) &&
-                            !mark.is_withdrawn() && !user_of(mark);
+                            !mark.is_withdrawn() && !may_need_paths(mark);
     if (due != mark.state() || is_exposed) machine_.replace_mark(mark, due);
   }
   if (!view.has_looked) return;

@@ -39,6 +39,7 @@ class DiskCopies {
 
   Mark::State due_state(const Mark& mark) const;
   bool needs_no_mark(const Mark& mark) const;
+  bool may_need_paths(const Mark& mark) const;
   static Mark::State state_by(const wire::SettleDisks& order, const Mark& mark);
   const Guest* guest_of(const Mark& mark) const;
   // That guest, if it may run on the copy.

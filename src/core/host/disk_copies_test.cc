@@ -82,9 +82,12 @@ class LocalFiles : public LocalDisks {
   }
 };
 
-TEST_F(LocalFiles, KeepTheirPathsUntilTheirMoveCompletes) {
+TEST_F(LocalFiles, KeepTheirPathsUntilTheirGuestHasStartedElsewhere) {
   commit();
   EXPECT_FALSE(mark.is_withdrawn());
+  dynamic_cast<FakeMigration&>(*newest->outbound()).says.set_state(wire::TRANSFERRING);
+  EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
+  EXPECT_TRUE(mark.is_withdrawn());
   end_source(wire::Outcome::COMPLETED);
   EXPECT_EQ(state_after_a_tick(), Mark::SET_ASIDE);
 }

@@ -62,9 +62,9 @@ class Tenants:
             self._addresses[guest.name] = self._network.new_address()
         return self._addresses[guest.name]
 
-    def domain_of(self, guest):
+    def domain_of(self, guest, **hardware):
         shape = guest.group.memory_mib, guest.group.vcpus
-        return image.domain(self._image, guest.name, *shape, self.address_of(guest))
+        return image.domain(self._image, guest.name, *shape, self.address_of(guest), **hardware)
 
     def serve(self, guest, given_up=lambda: False):
         """Returns once the guest has booted, a third of it is filled, and its client is at work."""

@@ -76,3 +76,33 @@ def a_host_with_a_copy_in_doubt_is_not_safe(h):
         for view in safe_views(h, mark["host"]):
             if mark["since"] < view.asked and view.answered < mark["until"]:
                 yield "a host with a copy in doubt was called safe", f"{mark['host']} with {mark['copy']} {h.told(view)}"
+
+
+def true_files(entry):
+    """The copies that Ferry will not delete, and that have every confirmed write."""
+    kept = [copy for copy in entry["copies"] if copy["mark"] not in ("SET_ASIDE", "ARRIVING")]
+    return [copy for copy in kept if not copy["wrong_blocks"]]
+
+
+@rule(245, beyond_the_store=True)
+def a_real_vms_confirmed_writes_are_kept(h):
+    """Even if it was lost or deleted."""
+    for entry in each(h, h.entries["files"]):
+        if not true_files(entry):
+            yield "no file has all of a real VM's confirmed writes", f"{entry['vm']}, of {entry['confirmed']}: {entry['copies']}"
+
+
+@rule(245, beyond_the_store=True)
+def only_a_true_file_is_at_its_path(h):
+    for entry in each(h, h.entries["files"]):
+        exposed = [copy for copy in entry["copies"] if copy["has_path"]]
+        if len(exposed) > 1 or any(copy not in true_files(entry) for copy in exposed):
+            yield "a real VM could be started from a stale file", f"{entry['vm']}: {exposed}"
+
+
+@rule(246, beyond_the_store=True)
+def no_base_is_changed_or_deleted(h):
+    given = {base["host"]: base["digest"] for base in h.entries["base"]}
+    for last in each(h, (b for b in h.entries["last_base"] if b["digest"] or b["host"] in given)):
+        if last["digest"] not in given.values():
+            yield "a base was changed or deleted", last["host"]
