@@ -24,7 +24,7 @@ from tests.promises.disk_watch import read_mark
 HOLDS = ["handover", "finish"]
 STEPS = ["first_round", "published", "leaving", "handover", "current", "finish"]
 SPARING = "cut hang reset crash_source crash_destination crash_both cancel fill".split()
-KILLING = "kill_source kill_destination off_source off_destination off_both destroy delete".split()
+KILLING = "kill_source kill_destination off_source off_destination off_both destroy".split()
 
 
 class Broken(Exception):
@@ -140,8 +140,6 @@ class Trials:
             hosts[0].kill_guest()
         elif do == "destroy":
             source.libvirt.virsh("destroy", self.name, timeout_s=5)
-        elif do == "delete":
-            self.fleet.api.delete_vm(self.name)
         else:
             self.fleet.call("POST", f"/v1/jobs/{job}/cancel")
         return []

@@ -42,11 +42,11 @@ def watch_marks(_, recorder):
         time.sleep(0.1)
 
 
-def copy_of(pid):
+def copy_of(pid, host):
     """The folder of the disk that a guest's process has open, if any."""
     with contextlib.suppress(OSError):
         if (path := Path(f"/proc/{pid}/fd/10").readlink()).name == "disk0":
-            return str(path.parent)
+            return str(host.pool_dir / path.parent.name)
     return None
 
 

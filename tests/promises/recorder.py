@@ -131,6 +131,7 @@ class Recorder:
         self.record, self.over, self.serial = [], threading.Event(), itertools.count(1)
         self.vms, self.hosts, self.jobs = {}, {}, {}  # the latest listings, by which clients choose
         self.wrote, self.links = threading.Event(), threading.local()
+        self.formats = itertools.cycle(["qcow2", "raw"])  # of real VMs' local disks
         self.stage = None  # the thread that has the fleet to itself, if any
         self.processes, self.frozen, self.threads = {}, set(), []
         self.level, self.firmware, self.runs = "unpatched", "good", []
@@ -591,10 +592,10 @@ class Recorder:
         used = lambda host: sum(vm["memory_mib"] for vm in self.guests_on(host))
         return min(hosts, key=used, default=None)
 
-    def domain_on(self, draw, guest, host):
+    def domain_on(self, guest, host):
         hardware = {}
         if "local_files" in self.extras:
-            hardware = local_files.give_disk(self, guest.name, host, draw.choice(["raw", "qcow2"]))
+            hardware = local_files.give_disk(self, guest.name, host, next(self.formats))
         return self.fleet.tenants.domain_of(guest, **hardware)
 
     def create_linux(self, draw, guest, labels, has_ended):
@@ -603,15 +604,15 @@ class Recorder:
             if not (host := self.emptiest_host()):
                 return False
             request["host"] = host
-        request["domain"] = self.domain_on(draw, guest, request.get("host"))
+        request["domain"] = self.domain_on(guest, request.get("host"))
         self.insist(draw, "create", "vms", guest.name, request)
         self.fleet.tenants.serve(guest, lambda: self.over.is_set() or has_ended())
         return True
 
-    def start_domain(self, draw, guest, name):
+    def start_domain(self, guest, name):
         """With plain libvirt. Returns its entry, which is kept true, or nothing if it did not start."""
         host, xml = self.fleet.hosts[name], sandbox.ROOT / f"{guest.name}.xml"
-        xml.write_text(self.domain_on(draw, guest, name))
+        xml.write_text(self.domain_on(guest, name))
         with self.busy[name]:
             if host.libvirt.virsh("define", xml) or host.libvirt.virsh("start", guest.name):
                 return None
@@ -629,7 +630,7 @@ class Recorder:
 
     def enrol_linux(self, draw, guest, labels, _):
         """Boots it outside Ferry, on the emptiest host in service, and enrols it as it runs."""
-        if not (domain := (host := self.emptiest_host()) and self.start_domain(draw, guest, host)):
+        if not (domain := (host := self.emptiest_host()) and self.start_domain(guest, host)):
             return False
         self.fleet.tenants.serve(guest, lambda: self.over.is_set() or domain["gone"])
         request = {"hosts": domain["host"], "domains": guest.name, "labels": labels}
@@ -1131,7 +1132,7 @@ class Recorder:
                     "last_seen"
                 ] = before
                 if "disks" in self.extras and not self.processes[pid].get("copy"):
-                    self.processes[pid]["copy"] = disk_watch.copy_of(pid)
+                    self.processes[pid]["copy"] = disk_watch.copy_of(pid, self.fleet.hosts[facts["host"]])
                 alive.add(pid)
             for pid, process in list(self.processes.items()):
                 if pid not in alive and process["gone"] is None:

@@ -36,7 +36,7 @@ class LocalDisks : public Rig {
     orders.mutable_verdicts(0)->set_proof(text);
     host->obey(orders);
   }
-  void end_source(wire::Outcome::Result result, wire::Cause cause = wire::NO_CAUSE) {
+  static wire::Outcome outcome_of(wire::Outcome::Result result, wire::Cause cause) {
     wire::Outcome outcome;
     outcome.set_id("m");
     outcome.set_result(result);
@@ -45,7 +45,10 @@ class LocalDisks : public Rig {
     outcome.set_generation(1);
     outcome.mutable_migration()->mutable_vm()->mutable_disks();
     outcome.mutable_last_report();
-    host->on_end(outcome);
+    return outcome;
+  }
+  void end_source(wire::Outcome::Result result, wire::Cause cause = wire::NO_CAUSE) {
+    host->on_end(outcome_of(result, cause));
   }
   void commit() {
     const auto guest = create("vm");
@@ -123,7 +126,7 @@ TEST_F(LocalFiles, StayInDoubtThoughTheirGuestIsOrderedAgain) {
 }
 
 TEST_F(LocalFiles, ThatAreKnownToBeTrueKeepTheirPathsThoughTheirGuestIsDeleted) {
-  end_source(wire::Outcome::LOST, wire::DIED_BEFORE_COMMIT);
+  host->bury(outcome_of(wire::Outcome::LOST, wire::DIED_BEFORE_COMMIT));
   settle_as_set_aside(/*deletes_files=*/false);
   EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
   EXPECT_EQ(state_after_a_tick(), Mark::UNMARKED);
