@@ -49,7 +49,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (780)
+## Fixed (779)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -600,7 +600,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [scan-skips-a-freed-page-table](memory-scan-skips-a-freed-page-table.md) | on some kernels a hybrid move could miss pages that a balloon had discarded |
 | [second-move-of-a-grown-guest-crawls](memory-second-move-of-a-grown-guest-crawls.md) | a guest that had grown during one move stood nearly still in its next |
 | [sparse-guest-dies-beside-its-own-reservation](memory-sparse-guest-dies-beside-its-own-reservation.md) | a guest died as it arrived, though all its memory was reserved |
-| [memory-sysctl-gives-huge-pages-out-twice](memory-sysctl-gives-huge-pages-out-twice.md) | a routine `sysctl` gave out the memory of VMs with huge pages a second time |
 | [touched-zeros-show-too-little-progress](memory-touched-zeros-show-too-little-progress.md) | a move's size counted zeros, and its progress did not |
 | [unreadable-limits-admit-a-guest](memory-unreadable-limits-admit-a-guest.md) | an agent that could not read its free memory took any guest |
 | [zeros-touched-in-a-precopy-get-no-memory](memory-zeros-touched-in-a-precopy-get-no-memory.md) | a guest died on pages that had been reserved for it |

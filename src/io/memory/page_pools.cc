@@ -9,7 +9,6 @@
 
 #include "base/fd.h"
 #include "base/files.h"
-#include "base/log.h"
 #include "io/memory/numa.h"
 
 namespace ferry::memory {
@@ -19,7 +18,6 @@ namespace fs = std::filesystem;
 using Pool = PagePools::Pool;
 
 constexpr int64_t kBytesRepaidAtOnce = 128 * kMiB;
-constexpr const char* kWholeSizes = "whole-sizes";  // lines of "NODE KIB PAGES"
 
 int64_t page_bytes(Pool pool) { return pool.page_kib * int64_t{kKiB}; }
 
@@ -52,9 +50,6 @@ PagePools::PagePools(fs::path root, fs::path folder)
     recall(*entry);
   }
   for (const auto& [inode, debt] : debts_) std::ignore = save(inode);
-  std::istringstream sizes(read_file(folder_ / kWholeSizes).value_or(""));
-  Pool pool;
-  for (int64_t pages = 0; sizes >> pool.node >> pool.page_kib >> pages;) whole_pages_[pool] = pages;
 }
 
 // A note has the image's path, and then lines of "NODE KIB PAGES". A line that goes on with the
@@ -104,37 +99,28 @@ int64_t PagePools::spare_pages_in(Pool pool) const {
   return std::max<int64_t>(std::min({pages_in(pool), free, unreserved}), 0);
 }
 
-int64_t PagePools::lent_from(Pool pool) const {
-  int64_t pages = 0;
+PagePools::Size PagePools::size_of(Pool pool) const {
+  const MutexLock lock(mutex_);
+  int64_t pages = pages_in(pool);
   for (const auto& [inode, debt] : debts_) {
     pages += debt.pages.contains(pool) ? debt.pages.at(pool) : 0;
   }
-  return pages;
-}
-
-PagePools::Size PagePools::size_of(Pool pool) const {
-  const MutexLock lock(mutex_);
-  const int64_t pages = pages_in(pool) + lent_from(pool);
   return {static_cast<uint64_t>(pages * page_bytes(pool)),
           static_cast<uint64_t>(spare_pages_in(pool) * page_bytes(pool))};
 }
 
-Result<> PagePools::write_size(Pool pool, int64_t pages) const {
-  const fs::path path = folder_of_node(pool.node, root_) / name_of(pool) / "nr_hugepages";
-  const std::string size = fmt::format("{}\n", pages);
-  const Fd file(::open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC));
-  if (!file || ::write(file.get(), size.data(), size.size()) < 0) {
-    return fail_with_errno("can't write " + path.string());
-  }
-  return {};
-}
-
 // A negative count is given back.
 Result<> PagePools::borrow(uint64_t inode, Pool pool, int64_t pages) {
+  const fs::path path = folder_of_node(pool.node, root_) / name_of(pool) / "nr_hugepages";
   const int64_t before = pages_in(pool);
   const std::string intent = fmt::format("{} {} {} {}\n", pool.node, pool.page_kib, pages, before);
   if (Result<> noted = save(inode, intent); !noted) return noted;
-  Result<> written = write_size(pool, before - pages);
+  const std::string size = fmt::format("{}\n", before - pages);
+  const Fd file(::open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC));
+  Result<> written;
+  if (!file || ::write(file.get(), size.data(), size.size()) < 0) {
+    written = fail_with_errno("can't write " + path.string());
+  }
   const int64_t done = part_done(pages, before, pages_in(pool));
   debts_.at(inode).pages[pool] += done;
   std::ignore = save(inode);  // or the intent stays, which says the same
@@ -166,57 +152,7 @@ bool PagePools::repay_some(std::set<Pool>& full) {
   return false;
 }
 
-// `sysctl` writes a pool's whole size again, and the kernel then takes what is lent a second time,
-// or as much as it can find, from all nodes in turn. So growth that begins on a lending node, and
-// stays within the whole size, is undone. Any other change is an operator's resizing.
-void PagePools::take_back_excess(uint32_t page_kib) {
-  std::map<Pool, int64_t> present;
-  int64_t beyond_whole = 0;
-  bool has_lender_grown = false;
-  for (const uint32_t node : list_nodes(root_)) {
-    const Pool pool{node, page_kib};
-    const int64_t pages = present[pool] = pages_in(pool);
-    const int64_t lent = lent_from(pool);
-    const int64_t whole = whole_pages_.try_emplace(pool, pages + lent).first->second;
-    beyond_whole += pages - whole;
-    has_lender_grown = has_lender_grown || (lent > 0 && pages + lent > whole);
-  }
-  for (const auto& [pool, pages] : present) {
-    const int64_t excess = pages + lent_from(pool) - whole_pages_[pool];
-    if (excess <= 0 || !has_lender_grown || beyond_whole > 0) {
-      whole_pages_[pool] += excess;
-    } else if (const int64_t spare = std::min(excess, spare_pages_in(pool));
-               spare > 0 && write_size(pool, pages - spare)) {
-      log_warning("huge_pool_set_back",
-                  {{"reason", fmt::format("{} of node {} had been given {} pages that VMs have",
-                                          name_of(pool), pool.node, spare)}});
-    }
-  }
-}
-
-void PagePools::keep_whole_sizes() {
-  const MutexLock lock(mutex_);
-  std::set<uint32_t> lent_sizes;
-  for (const auto& [inode, debt] : debts_) {
-    for (const auto& [pool, pages] : debt.pages) {
-      if (pages > 0) lent_sizes.insert(pool.page_kib);
-    }
-  }
-  const std::map<Pool, int64_t> before = whole_pages_;
-  std::erase_if(whole_pages_,
-                [&](const auto& entry) { return !lent_sizes.contains(entry.first.page_kib); });
-  for (const uint32_t page_kib : lent_sizes) take_back_excess(page_kib);
-  if (whole_pages_ == before) return;
-  std::string text;
-  for (const auto& [pool, pages] : whole_pages_) {
-    text += fmt::format("{} {} {}\n", pool.node, pool.page_kib, pages);
-  }
-  const fs::path file = folder_ / kWholeSizes;
-  if (text.empty() || !write_file(file, text, Readers::kOwner)) ::unlink(file.c_str());
-}
-
 void PagePools::repay() {
-  keep_whole_sizes();
   // The rest lets in a thread that waits for the lock.
   for (std::set<Pool> full; repay_some(full);) std::this_thread::sleep_for(200us);
 }

@@ -55,8 +55,7 @@ class PagePools {
 
   Size size_of(Pool pool) const;
   // Gives back what images that are gone have borrowed, as far as the kernel finds the pages. That
-  // can take seconds. It also shrinks a pool that somebody has set back to its whole size. Call it
-  // about once a second.
+  // can take seconds. Call it now and then, for the rest.
   void repay();
 
  private:
@@ -73,17 +72,11 @@ class PagePools {
   Result<> save(uint64_t inode, const std::string& intent = "") const FERRY_REQUIRES(mutex_);
   Result<> borrow(uint64_t inode, Pool pool, int64_t pages) FERRY_REQUIRES(mutex_);
   bool repay_some(std::set<Pool>& full);
-  int64_t lent_from(Pool pool) const FERRY_REQUIRES(mutex_);
-  Result<> write_size(Pool pool, int64_t pages) const;
-  void keep_whole_sizes();
-  void take_back_excess(uint32_t page_kib) FERRY_REQUIRES(mutex_);
 
   const std::filesystem::path root_;
   const std::filesystem::path folder_;
   mutable Mutex mutex_;
   std::map<uint64_t, Debt> debts_ FERRY_GUARDED_BY(mutex_);  // by the image's inode
-  // With what is lent, for each size of page of which any is. Borrowing and repaying leave these.
-  std::map<Pool, int64_t> whole_pages_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::memory

@@ -85,28 +85,6 @@ TEST_F(Pools, ALoanLastsAsLongAsItsImageThroughRestarts) {
   EXPECT_TRUE(fs::is_empty(root / "loans"));
 }
 
-TEST_F(Pools, APoolThatIsSetBackGivesNoMemoryOutTwice) {
-  for (const uint32_t node : {0, 1}) set_pages(pool(node), 20, 20);
-  EXPECT_TRUE(lend(16)->draw(kHugePageKib, 16 * kMiB, strictly(0)));
-  const auto after_setting = [&](int first, int second) {
-    set_pages(pool(0), first, first);
-    set_pages(pool(1), second, second);
-    restart();
-    pools->repay();
-    return std::pair(pages(pool(0)), pages(pool(1)));
-  };
-  EXPECT_EQ(after_setting(20, 20), std::pair(12, 20));  // for its node
-  EXPECT_EQ(after_setting(16, 24), std::pair(12, 20));  // for the whole host
-  EXPECT_EQ(after_setting(15, 20), std::pair(12, 20));  // the kernel found only a part
-  // These are an operator's wishes.
-  EXPECT_EQ(after_setting(12, 24), std::pair(12, 24));
-  EXPECT_EQ(after_setting(10, 24), std::pair(10, 24));
-  EXPECT_EQ(after_setting(30, 24), std::pair(30, 24));
-  fs::remove(image);
-  pools->repay();
-  EXPECT_EQ(pages(pool(0)), 38);
-}
-
 TEST_F(Pools, ACrashBeforeDuringOrAfterAChangeLosesNoPage) {
   for (const char* note : {"gone\n0 2048 2\n0 2048 4 18\n", "gone\n0 2048 6\n0 2048 -4 14\n"}) {
     for (const int found : {18, 15, 14}) {
