@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (23)
+## Open (24)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
@@ -21,6 +21,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-guest-hung-after-a-move-on-an-emulated-host](libvirt-guest-hung-after-a-move-on-an-emulated-host.md) | a KVM guest hung in its kernel just after its post-copy move |
 | [libvirt-hung-uefi-file-stops-an-arrived-vm](libvirt-hung-uefi-file-stops-an-arrived-vm.md) | a VM runs on neither host while its destination's disk for UEFI variables hangs |
 | [libvirt-memtune-does-not-count-ram](libvirt-memtune-does-not-count-ram.md) | a domain's `<hard_limit>` leaves its RAM out under Ferry |
+| [libvirt-power-cut-leaves-a-tpm-on-the-source](libvirt-power-cut-leaves-a-tpm-on-the-source.md) | a source that loses power at the end of a move keeps the TPM's secrets |
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
@@ -49,7 +50,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (779)
+## Fixed (778)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -529,7 +530,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-panicked-vm-leaves-its-variables](libvirt-panicked-vm-leaves-its-variables.md) | a VM that panicked at its stop moved without its UEFI variables |
 | [libvirt-plan-misses-a-namesake](libvirt-plan-misses-a-namesake.md) | a plan counts on a host whose old definition refuses a VM |
 | [libvirt-plugged-disk-is-cached](libvirt-plugged-disk-is-cached.md) | a disk from a plain `virsh attach-disk` moved with the host's cache on |
-| [libvirt-power-cut-leaves-a-tpm-on-the-source](libvirt-power-cut-leaves-a-tpm-on-the-source.md) | a source that loses power at the end of a move keeps the TPM's secrets |
 | [libvirt-power-off-loses-the-definition](libvirt-power-off-loses-the-definition.md) | a VM that powered off around its handover was defined on no host |
 | [libvirt-power-off-unseen](libvirt-power-off-unseen.md) | a VM that had powered off while libvirtd was down was shown as running |
 | [libvirt-qed-disk-is-not-refused](libvirt-qed-disk-is-not-refused.md) | every waiting copy of a VM that wrote to a QED disk aborted |

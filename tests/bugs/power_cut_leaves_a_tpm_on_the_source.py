@@ -2,7 +2,6 @@
 
 The duty to erase it is noted only in the run folder (departed_tpms.h), which a reboot empties.
 Breaks Q59: the source erases its copy once the move has completed. With `control` the power stays on.
-With `anew` the VM is deleted before that host is back, and made again with its UUID. Nothing shows that this one has the old state, which must stay.
 """
 
 import sys
@@ -11,24 +10,6 @@ from fleet import Fleet, until, within
 from libvirt_rig import domain_xml, run
 
 from tests.integration.test_vm_devices import TPM, tpm_state
-
-
-def check_with_a_new_vm(fleet, a, b, hold):
-    old = fleet.get("vms/db")
-    uuid = f"<uuid>{a.libvirt.virsh('domuuid', 'db').strip()}</uuid>"
-    power_on = a.power_off()
-    hold.release()
-    fleet.post(f"hosts/{a.name}/declare-dead")
-    until(lambda: fleet.get("vms/db")["state"] == "running", "the move's end", 60)
-    fleet.must("DELETE", f"/v1/vms/{old['uid']}")
-    until(lambda: fleet.call("GET", f"/v1/vms/{old['uid']}")[0] == 404, "its deletion", 60)
-    fleet.post("vms", id="db", host=b.name, domain=domain_xml("db", 32, 1, devices=TPM, more=uuid))
-    until(lambda: fleet.get("vms/db")["state"] == "running", "the new VM", 60)
-    power_on()
-    left = lambda: (a.ask() or {}).get("census", {}).get("left_tpms")
-    until(lambda: left() or not tpm_state(a), "the source's census", 60)
-    if within(10, lambda: not tpm_state(a)):
-        return "the state of a VM that was deleted has been erased for another of its UUID"
 
 
 def check():
@@ -40,8 +21,6 @@ def check():
     fleet.holds.on_hold = (holds := []).append
     job = fleet.post("jobs", kind="migrate", vm="db", destination=b.name)
     until(lambda: holds, "the end of the move", 60)
-    if "anew" in sys.argv:
-        return check_with_a_new_vm(fleet, a, b, holds[0])
     if "control" not in sys.argv:
         a.power_off()()
     holds[0].release()

@@ -67,7 +67,6 @@ void CensusTaker::on_answer(const wire::Census& all) {
   wire::Census unknown;
   *unknown.mutable_identities() = all.identities();
   *unknown.mutable_storage() = all.storage();
-  *unknown.mutable_left_tpms() = all.left_tpms();
   question.guests.merge(names_of_real_vms(guests_));
   for (const wire::Census::Domain& domain : all.domains()) {
     if (question.guests.contains(domain.name())) continue;

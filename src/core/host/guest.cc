@@ -137,7 +137,6 @@ wire::GuestReport Guest::report() const {
   std::string proofs = inbound_record().proofs();
   report.set_withholds_proof(inbound_record().seen_running ==
                              migration::DestinationRecord::kWithholdsProof);
-  report.set_has_saved_files(spec_.has_machine() && inbound_record().seen_running == 1);
   // An earlier one may have been withheld. Until this disk has the VM's files, the copy that it
   // came from shows the others.
   if (spec_.has_machine() && inbound_record().seen_running != 1) {

@@ -59,13 +59,6 @@ void Host::obey(const wire::Orders& orders) {
     if (const Result<> taken = disk_copies_.settle(order); !taken) refuse_order(taken.error());
   }
   for (const auto& order : orders.release()) release(order);
-  for (const auto& order : orders.erase_tpms()) {
-    for (const wire::Census::LeftTpm& left : census_taker_.census().left_tpms()) {
-      if (left.vm() == order.vm() && left.generation() == order.generation()) {
-        machine_.erase_tpm(left);
-      }
-    }
-  }
   for (const auto& order : orders.create()) create(order);
   for (const auto& order : orders.verify()) verify(order);
   for (const auto& order : orders.migrate()) migrate(order, orders.leaders_date());

@@ -197,25 +197,6 @@ void add_releases(const Host& host, wire::Orders& orders) {
   }
 }
 
-// A generation rises only by a move, which carries the state, or by a start, which does not.
-// Nothing else is evidence: a VM that was lost, or that was started elsewhere, may need what was
-// left here.
-void add_tpm_erasures(const Model& model, const Host& host, wire::Orders& orders) {
-  for (const wire::Census::LeftTpm& left : host.report->census().left_tpms()) {
-    const Vm* vm = find(model.vms(), left.vm());
-    if (vm == nullptr || vm->status->state != api::Vm::running || &vm->host() == &host) continue;
-    const auto has_it = [&](const wire::GuestReport& image) {
-      return image.spec().vm() == left.vm() && image.state() == wire::GuestReport::RUNNING &&
-             image.has_saved_files() && image.generation() > left.generation() &&
-             image.spec().restarted_as() <= left.generation();
-    };
-    if (std::ranges::none_of(vm->host().report->guests(), has_it)) continue;
-    wire::Orders::Delete& order = *orders.add_erase_tpms();
-    order.set_vm(left.vm());
-    order.set_generation(left.generation());
-  }
-}
-
 void tend_domains(Model& model) {
   for (const auto& [id, vm] : model.vms()) {
     if (!vm.spec->has_machine()) continue;
@@ -226,7 +207,6 @@ void tend_domains(Model& model) {
   for (const auto& [name, host] : model.hosts()) {
     if (!host.status->reachable) continue;
     for (const Domain& domain : host.report->census().domains()) take_in(model, host, domain);
-    if (!host.report->census().left_tpms().empty()) model.recheck_orders(host);
   }
 }
 

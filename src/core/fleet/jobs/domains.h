@@ -24,8 +24,6 @@ bool may_enrol_again(const Host& host);
 // The wish is not stored. A client that sees it gone asks again.
 api::Reply release(Model& model, const Vm& vm);
 void add_releases(const Host& host, wire::Orders& orders);
-// For each state of a TPM that the host has kept, and that another host has a later form of.
-void add_tpm_erasures(const Model& model, const Host& host, wire::Orders& orders);
 
 // Call it a few times a second. It learns guests' UUIDs, ends releases, and enrols each stray that
 // is in a job's way. Any other is left alone, since its operator may be taking it from Ferry.

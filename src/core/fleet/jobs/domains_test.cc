@@ -17,31 +17,6 @@ TEST_F(Domains, AUuidOutlastsItsGuestsRunAndItsLeader) {
   EXPECT_EQ(rig.vm("web").uuid(), kUuid);
 }
 
-TEST_F(Domains, ALeftTpmIsErasedOnlyIfItsGuestHasMovedOnAndSavedIt) {
-  wire::GuestReport& image = rig.hosts["r0h0"].images.at("web").guest;
-  wire::Census::LeftTpm& left = *rig.hosts["r0h1"].self.mutable_census()->add_left_tpms();
-  left.set_vm(image.spec().vm());
-  const auto is_ordered = [&] {
-    rig.run(2s);
-    rig.hosts["r0h1"].tpms_erased = 0;
-    rig.run(10s);
-    return rig.hosts["r0h1"].tpms_erased > 0;
-  };
-  left.set_generation(image.generation() - 1);
-  EXPECT_FALSE(is_ordered());
-  image.set_has_saved_files(true);
-  EXPECT_TRUE(is_ordered());
-
-  left.set_generation(image.generation());
-  EXPECT_FALSE(is_ordered());
-  left.set_generation(image.generation() - 1);
-  left.set_vm("an-earlier-guest");
-  EXPECT_FALSE(is_ordered());
-  left.set_vm(image.spec().vm());
-  image.mutable_spec()->set_restarted_as(image.generation());
-  EXPECT_FALSE(is_ordered());
-}
-
 TEST_F(Domains, AStrayIsEnrolledOnceItIsInAJobsWay) {
   const std::string uid = rig.vm("web").uid();
   shut_down();

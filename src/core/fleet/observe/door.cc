@@ -116,7 +116,6 @@ Result<> admit_report(wire::Report& report) {
       report.nodes_size() > wire::kMostHostNodes ||
       report.census().domains_size() > wire::kMostDomains ||
       report.census().identities_size() > wire::kMostIdentities ||
-      report.census().left_tpms_size() > wire::kMostDomains ||
       report.census().storage_size() > kLongestList) {
     return fail("it lists more than a host can have");
   }

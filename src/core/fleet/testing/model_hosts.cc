@@ -60,7 +60,6 @@ Outcome& ModelHosts::conclude(Host& host, const Image& image, Outcome::Result re
 }
 
 void ModelHosts::obey(Host& host, const wire::Orders& orders) {
-  host.tpms_erased += orders.erase_tpms_size();
   wire::Report& self = host.self;
   if (orders.incarnation() != self.incarnation() ||
       std::pair(orders.term(), orders.sequence()) <

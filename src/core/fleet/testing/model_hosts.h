@@ -34,7 +34,6 @@ class ModelHosts {
     uint64_t slowdown = 1;  // of the pages that it sends or receives
     std::string cut_from;   // a source that it can't reach
     int boots = 0;
-    int tpms_erased = 0;  // each time that it was ordered
 
     bool online() const { return powered && !cut; }
   };

@@ -9,7 +9,6 @@
 
 #include "base/ids.h"
 #include "programs/qemu/domain/inspector.h"
-#include "programs/qemu/domain/left_tpms.h"
 #include "programs/qemu/domain/own_ram.h"
 #include "programs/qemu/links/domain_xml.h"
 #include "programs/qemu/links/libvirt.h"
@@ -125,7 +124,6 @@ Result<wire::Census> take_census(const HostSettings& host, const libvirt::Connec
   }
   if (const Result<> added = add_identities(connection, census); !added) return fail(added.error());
   inspector.add_to(census, subjects);
-  if (!host.folders.empty()) left_tpms::add_to(census, host);
   return census;
 }
 

@@ -13,7 +13,6 @@
 #include "base/files.h"
 #include "io/memory/control_block.h"
 #include "programs/qemu/domain/departed_tpms.h"
-#include "programs/qemu/domain/left_tpms.h"
 #include "programs/qemu/domain/leftovers.h"
 #include "programs/qemu/links/domain_xml.h"
 #include "programs/qemu/links/rendezvous.h"
@@ -60,9 +59,6 @@ Result<> ChangeGuard::pin(const libvirt::Handle& domain, const std::string& tpm)
       words.insert(words.end(), {"--tpm=" + tpm, "--folder=" + folder_.string()});
       // A full run folder must not hold up an evacuation.
       std::ignore = write_file(tpm_note_in(folder_), tpm, Readers::kOwner);
-      left_tpms::note(host_, domain_, tpm, folder_);
-      // Otherwise set_definition_aside() does.
-      if (!can_set_definition_aside()) std::ignore = sync_to_disk({host_.libvirt_definitions});
     }
     if (Result<> started = keeper_.start(std::move(words), host_); !started) return started;
     if (Result<> shared = peer_ ? keeper_.share(peer_) : Result<>(); !shared) return shared;

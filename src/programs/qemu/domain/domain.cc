@@ -18,7 +18,6 @@
 #include "programs/qemu/disks/host_cache.h"
 #include "programs/qemu/domain/checkpoints.h"
 #include "programs/qemu/domain/departed_tpms.h"
-#include "programs/qemu/domain/left_tpms.h"
 #include "programs/qemu/domain/leftovers.h"
 #include "programs/qemu/domain/own_ram.h"
 #include "programs/qemu/domain/release.h"
@@ -504,7 +503,6 @@ Result<Description> Domain::look(bool ours, bool is_locked) {
   const Result<std::string> live = libvirt::live_xml(*domain);
   if (!live) return fail(live.error());
   tpm_ = tpm_folder_of(*live).empty() ? "" : uuid_of(*live);
-  if (ours && !tpm_.empty()) left_tpms::forget(host_, identity_.vm.value);
   if (ours) arrivals_keeper_.dismiss();
   if (is_locked && guard_.can_set_definition_aside()) {
     if (Result<> set = set_aside(*domain, *definition, *live); !set) return fail(set.error());

@@ -272,10 +272,8 @@ std::vector<std::string> uefi_variables_of(const std::string& xml) {
 
 std::string tpm_folder_of(const std::string& xml) {
   const std::string uuid = select_one(parse_xml(xml), "domain[devices/tpm]/uuid");
-  return uuid.empty() ? "" : tpm_folder_for(uuid);
+  return uuid.empty() ? "" : "/var/lib/libvirt/swtpm/" + uuid;
 }
-
-std::string tpm_folder_for(const std::string& uuid) { return "/var/lib/libvirt/swtpm/" + uuid; }
 
 std::string tpm_file_of(const std::string& xml) {
   const std::string folder = tpm_folder_of(xml);

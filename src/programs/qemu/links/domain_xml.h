@@ -64,7 +64,6 @@ using wire::uuid_of;
 std::vector<std::string> uefi_variables_of(const std::string& xml);
 // Where libvirt keeps the state of its TPM. Empty if it has none.
 std::string tpm_folder_of(const std::string& xml);
-std::string tpm_folder_for(const std::string& uuid);
 std::string tpm_file_of(const std::string& xml);
 
 // libvirt's portable XML has the CPU that was asked for, and leaves out the backing files that
