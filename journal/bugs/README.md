@@ -576,7 +576,6 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-tpm-is-not-flushed](libvirt-tpm-is-not-flushed.md) | a source erased a TPM's state before the destination's copy was on disk |
 | [libvirt-tray-and-balloon](libvirt-tray-and-balloon.md) | after a move libvirt has an open CD tray as closed, and the balloon at the wrong size |
 | [libvirt-unchecked-cpu-is-refused](libvirt-unchecked-cpu-is-refused.md) | a VM was not created with a CPU model that libvirt would have started |
-| [libvirt-unguarded-definition-is-lost](libvirt-unguarded-definition-is-lost.md) | an agent that could not guard definitions only logged that, and took VMs |
 | [libvirt-unguarded-moments](libvirt-unguarded-moments.md) | libvirt confirms a command at a moment at which nothing guards the domain, and the move loses it |
 | [libvirt-unheard-power-off-is-lost](libvirt-unheard-power-off-is-lost.md) | an enrolled VM that powered off while libvirtd was down was called lost |
 | [libvirt-unheard-reboot-pins-a-vm](libvirt-unheard-reboot-pins-a-vm.md) | an enrolled VM that rebooted while libvirtd restarted could never move |

@@ -47,7 +47,6 @@ def test_an_agent_that_cannot_refuse_a_definition_hands_over_and_keeps_it(aborts
     bed.a.libvirt.definitions = sandbox.ROOT / "read-only"
     bed.a.libvirt.definitions.mkdir()
     system.mount("tmpfs", bed.a.libvirt.definitions, "ro")
-    bed.a.flags["vm-risks"] = "root-qemu,unguarded-definitions"
     bed.heal(bed.fault("crash", bed.a.name))
     bed.await_libvirt(bed.a)
     bed.virsh_shows(vm := bed.create_tiny())

@@ -32,12 +32,9 @@ void HostSettings::declare_options(CLI::App& app) {
   // can stall its host's moves, and such a lease loses its version. Name one if you trust your VMs,
   // or if nothing but Ferry starts them. See journal/bugs/libvirt-missing-guards-fail-open.md.
   // With qemu-namespace, a domain's XML can have QEMU open any file. See journal/readiness.md.
-  // With unguarded-definitions, a change in a handover can be confirmed and lost. See
-  // journal/bugs/libvirt-unguarded-definition-is-lost.md.
-  app.add_option("--vm-risks", risks,
-                 "What to accept: root-qemu, sanlock, qemu-namespace, unguarded-definitions")
+  app.add_option("--vm-risks", risks, "What to accept: root-qemu, sanlock, qemu-namespace")
       ->delimiter(',')
-      ->check(CLI::IsMember({kRootQemu, kSanlock, kQemuNamespace, kUnguardedDefinitions}));
+      ->check(CLI::IsMember({kRootQemu, kSanlock, kQemuNamespace}));
   // Lets guests have local disks, which move with them. Off because only the site knows which
   // storage is local. See journal/local-disks.md.
   app.add_option("--pools", pools, "NAME=FOLDER,... for local disks")->delimiter(',');
