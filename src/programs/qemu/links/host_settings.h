@@ -21,7 +21,6 @@ struct HostSettings {
   static constexpr const char* kRootQemu = "root-qemu";
   static constexpr const char* kSanlock = "sanlock";
   static constexpr const char* kQemuNamespace = "qemu-namespace";
-  static constexpr const char* kUnguardedDefinitions = "unguarded-definitions";
   std::vector<std::string> pools;  // each NAME=FOLDER, as the agent has checked. Models' too
   std::vector<std::string> local_devices;
   std::string libvirt = "qemu:///system";

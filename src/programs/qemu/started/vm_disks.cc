@@ -18,7 +18,8 @@ DiskRounds::Parts Vm::parts_for_rounds() {
           .qemu = qemu,
           .local_files = [this] { return domain_.local_files(); },
           .folder = domain_.folder(),
-          .control_block_fd = guest::kControlBlockFd};
+          .control_block_fd = guest::kControlBlockFd,
+          .may_inherit = survival_.is_successor()};
 }
 
 bool Vm::has_writable_flash() {

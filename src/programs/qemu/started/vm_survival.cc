@@ -5,9 +5,12 @@
 
 namespace ferry::qemu {
 
-// Only a Stop, a release and QEMU's end take a VM from its rest, and each of those forbids.
+// Only a Stop, a release and QEMU's end take a VM from its rest, and each of those forbids. A copy
+// that somebody has resumed after its commit may look as if it were at rest.
 void Vm::tend_survival() {
-  if (!is_replaceable()) return survival_.forbid();
+  if (!is_replaceable() || memory::ControlBlock::may_have_left(guest::kControlBlockFd)) {
+    return survival_.forbid();
+  }
   survival_.notes().reboots = status().reboots();
   survival_.save();
   if (state_ == State::kRunning && !saved_state_ && !was_awaiting_pages_ && !halted_ &&
