@@ -691,10 +691,17 @@ The unit tests' model of a host no longer says "safe to reboot" while its census
 
 ## A QEMU that outlives its `ferry-qemu`
 `test_qemu_is_confined_and_ends_with_its_guest` demanded that a frozen QEMU at rest die with its `ferry-qemu`. That was [the bug](bugs/libvirt-crash-of-ferry-qemu-kills-its-vm.md).
-It now demands the same in a handover, where promise 1 needs it, and of a QEMU that had been untied before. This has not had its independent check.
+It now demands the same in a handover, where promise 1 needs it, and of a QEMU that had been untied before.
+An independent check, by a model, found it as strict for promise 1, with two gaps. It took the file `survivor` for the untying, which comes just after that, and now reads the pipe's flag. And nothing showed that an untied QEMU ends with its guest, which `crash_of_ferry_qemu_kills_its_vm deleted` now does.
+
+## The alarm for a VM in two cells
+`vm_runs_in_two_cells_unnoticed` was an expected failure that gave up after 10 s, twice what the alarm takes within a cell. Across cells it takes 5.3 to 6.1 s, in four tries at a load of 190, and no time is promised.
+So the test now waits for the alarm for up to 60 s. It also demands that the alarm outlasts a controller's restart, and ends with the second copy. This has not had its independent check.
 
 ## A host that can't guard definitions
 `test_an_agent_that_cannot_refuse_a_definition_hands_over_and_keeps_it` now gives its host the risk `unguarded-definitions`, without which that [takes no VM](bugs/libvirt-unguarded-definition-is-lost.md). Its assertions are the same. This has not had its independent check.
+## Cached files and checkpoints that now move
+None of these has had an independent check yet.
 
 ## Cached files and checkpoints that now move
 - `move_drops_checkpoints` demanded a refusal. It now demands that a checkpoint made after the offer aborts the move, and that two follow the VM there and back and serve an incremental backup.

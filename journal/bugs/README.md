@@ -3,7 +3,7 @@
 One file for each bug that was found in version 0.2 or since: how it showed, its cause, its fix, its test, and what the fix cost.
 [tests/bugs](../../tests/bugs/README.md) has most of the reproducers. `tools/index_bugs.py` writes this index.
 
-## Open (24)
+## Open (26)
 | | |
 | --- | --- |
 | [deploy-agent-is-as-good-as-root](deploy-agent-is-as-good-as-root.md) | an agent that runs real VMs has rights that are as good as root's |
@@ -23,7 +23,9 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-memtune-does-not-count-ram](libvirt-memtune-does-not-count-ram.md) | a domain's `<hard_limit>` leaves its RAM out under Ferry |
 | [libvirt-power-cut-leaves-a-tpm-on-the-source](libvirt-power-cut-leaves-a-tpm-on-the-source.md) | a source that loses power at the end of a move keeps the TPM's secrets |
 | [libvirt-three-deaths-let-a-change-in](libvirt-three-deaths-let-a-change-in.md) | a `virsh autostart` in a handover is lost if the agent, `ferry-qemu` and its keeper all die |
+| [libvirt-unguarded-definition-is-lost](libvirt-unguarded-definition-is-lost.md) | an agent that can't guard definitions only logs that, and takes VMs |
 | [other-program-takes-an-overcommitted-guests-room](memory-other-program-takes-an-overcommitted-guests-room.md) | with `overcommit`, a sparse guest's reservation is still not safe from other programs |
+| [memory-sysctl-gives-huge-pages-out-twice](memory-sysctl-gives-huge-pages-out-twice.md) | a routine `sysctl` gives out the memory of VMs with huge pages a second time |
 | [second-job-takes-the-room-of-the-first](rolls-second-job-takes-the-room-of-the-first.md) | two jobs passed their rehearsals, and one failed for lack of room |
 | [rolls-uneven-speed-halts-a-roll](rolls-uneven-speed-halts-a-roll.md) | hosts whose speed varies, or one very slow source, can halt a roll of sound firmware |
 | [rolls-untimed-canary-passes](rolls-untimed-canary-passes.md) | slow firmware passes if its guests came unwatched and no host has room for a test |

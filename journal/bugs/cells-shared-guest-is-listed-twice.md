@@ -20,7 +20,7 @@ It saw once, too, that if an end dies after a change of cells in mid-move, the o
 To refuse that source would silence a host that nobody has touched. To ignore its image would keep it from ever being freed.
 
 **The second fix.** Both records stay, and the API takes two that are lost under one uid for one guest. It shows one, and a deletion goes to both cells, so the source is freed.
-`ferry status` added up each cell's counts, and so still counted two. Each cell now sends the uids of up to 10,000 such guests with its status, and the sum leaves the repeats out. That was written without a compiler, and has not run yet. Each cell's own gauges still have the guest.
+`ferry status` added up each cell's counts, and so still counted two. Each cell now sends the uids of up to 10,000 such guests with its status, and the sum leaves the repeats out. Each cell's own gauges still have the guest.
 
 **Test.** `shared_guest_is_listed_in_two_cells`, in five forms. Each failed before the fix. `destination lost` made two records only if the new cell read the first before the source reported, so `late` holds the source until then. `late counted` looks at the status. `restore_keeps_a_moved_host_unheard` and `merge_keeps_a_lost_guests_source_unheard` guard the rest.
 

@@ -18,8 +18,8 @@ We did not refuse every token that any living controller lacks. A controller tha
 
 **A second fix** [was undone too](keys-slips-in-the-rule-of-withdrawals.md). One part of it stays: the last heartbeat of a controller that stops has its lists, so the form `stopped` passes.
 
-**A third, for keys alone,** was written without a compiler, and has not run yet. The second had failed because an `--undo` and an old copy look alike. So `ferry keys` now gives each list a serial number, in its first comment.
+**A third, for keys alone.** The second had failed because an `--undo` and an old copy look alike. So `ferry keys` now gives each list a serial number, in its first comment.
 A reload is refused if its list has a lower number and lacks a key that is revoked. A controller that starts with such a list also obeys any other's that has a higher number, once it has heard it, which takes two heartbeats.
 The rule of dates stays beside this, so a list that was written by hand, or by 0.4, spreads as it did.
 
-Its cost is that an old file no longer takes a revocation back: that needs `--undo`. Tokens can't have this rule, since one is withdrawn by deleting its line by hand, which raises no number. They would first need a command for that.
+Its cost is that an old file no longer takes a revocation back: that needs `--undo`, which gives a new number even if the folder comes from a backup that lacks the revocation. Tokens can't have this rule, since one is withdrawn by deleting its line by hand, which raises no number. They would first need a command for that.

@@ -1,6 +1,6 @@
 # libvirt-crash-of-ferry-qemu-kills-its-vm: any end of `ferry-qemu` killed a VM that Ferry had started or moved
 
-**Partly fixed.** Found by a review of the design, by a model. The fix was written without a compiler, and has not run yet.
+**Partly fixed.** Found by a review of the design, by a model.
 
 **Cause.** The kernel killed QEMU when a pipe from `ferry-qemu` closed, for the VM's whole life. Promise 1 needs that only from a Stop on. And no second process could reach that QEMU.
 

@@ -29,7 +29,7 @@ A VM with a device that its host does not allow was refused, though it had run t
 **A design that lost.** The leader records that the guest is saved on that host. Before it lets the name start elsewhere, that host must have given up its right to restore, on its disk, or be fenced. That changes the protocol, and a silent host would hold up every start elsewhere. Asking at the restore needs no record and no fence.
 
 **An older gap,** now closed. A VM that was enrolled as it ran, and has not moved, still runs under the stock emulator, and its saved XML says so. libvirt restores that without asking Ferry, even after a fresh start elsewhere. The programs of 0.4 do the same: `twin enrolled` ran two copies with them too.
-At first only the domain's definition told the hook, so a transient or undefined one still came back unasked. An enrolment now leaves a mark in the live `<metadata>`, which a save carries along (`transient`; this has not run yet).
+At first only the domain's definition told the hook, so a transient or undefined one still came back unasked. An enrolment now leaves a mark in the live `<metadata>`, which a save carries along (`transient`).
 A definition still has the last word, since that is how an operator takes a domain from Ferry. The mark goes with a release, with Ferry's own move, and with `virsh migrate` to a host that has the hook. A VM that was enrolled before this version has none.
 
 **Tried.** 16 restores, each with a random fault: a crash of the agent or the leader, or a start on another host. None ran twice, and each refusal kept the memory. Under a leader of the previous release a restore still needs `ferry vm enrol`.

@@ -19,7 +19,7 @@ Considered, and not tried: to build the dropped node again under libvirt's name 
 **A regression.** An independent check of this fix, by a model, failed one read of an idle, read-only qcow2 disk in an abort. The VM then stayed stopped, where it used to run on without that disk (`dropped_idle_disk_stops_a_vm_for_good`).
 We kept the fix, since without it QEMU aborts, or a guest runs with a dead disk that it writes to.
 
-**Its mend,** which was written without a compiler and has not run yet. If QEMU still has every writable disk of the XML, Ferry has it take each back by an export, since `cont` stops at the dropped one. Only then is `cont` sent.
+**Its mend.** If QEMU still has every writable disk of the XML, Ferry has it take each back by an export, since `cont` stops at the dropped one. Only then is `cont` sent.
 The guest gets errors from the disk that is gone, and can't move until it is booted afresh.
 
 Our first idea of a proof was the disk's write lock. But the destination's QEMU may still hold that, and ours would then be aborted by the first write. So the export asks to write: QEMU refuses that as read-only for a disk that it does not have, and as a conflict with the guest's device for one that it has. If those words ever change, the VM stays stopped.

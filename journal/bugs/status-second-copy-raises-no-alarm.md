@@ -9,7 +9,7 @@ Two reports can be from before and after a domain changed hosts, so both hosts m
 
 **Also considered.** A grace in the controller needs no state, but would show each `virsh migrate` as a notice. Ferry does not stop either copy, since it can't know which one the clients use.
 
-**Across cells.** At first a leader saw only its own cell. This second part was written without a compiler, and has not run yet.
+**Across cells.** At first a leader saw only its own cell.
 Each controller's watch now asks every leader, with its status, for a digest of each started domain. It asks for the hosts of a digest that two cells list, and confirms it by the same rule.
 It pauses 0.1 ms for each domain between such lists. So, by arithmetic, 180,000 VMs cost each controller 1.4 MB every 18 s.
 
@@ -18,6 +18,9 @@ It pauses 0.1 ms for each domain between such lists. So, by arithmetic, 180,000 
 | a key in the store for each UUID | A write for every start and stop of any domain, in a store that limits the fleet already |
 | only the unknown domains as suspects | It is cheaper, but misses two guests that have one UUID under two names, and a twin that has been enrolled |
 | only the first controller searches | Its successor would clear the alarm, and raise it again |
+
+An independent check, by a model, timed the alarm at 5.3 to 6.1 s in four tries, and its clearing at under a second. Two `virsh migrate` between cells raised none.
+It found that a controller which had restarted left the alarm out of `ferry status` for about 5 s, though it announced no clearing. It now shows what was announced until it has searched for itself.
 
 **What is left.** Only hosts and leaders of this version take part.
 

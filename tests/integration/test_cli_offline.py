@@ -84,6 +84,16 @@ def test_undoing_a_revocation_spares_only_the_present_key(fleet):
     assert revoked() == stolen
 
 
+def test_an_undoing_outranks_the_list_in_force_though_the_folder_comes_from_a_backup(fleet):
+    serial = lambda: int((fleet / "revoked.txt").read_text().splitlines()[0].split()[-1])
+    backup = (fleet / "revoked.txt").read_text()
+    ferry("keys", "revoke", fleet, "h0")
+    in_force = serial()
+    (fleet / "revoked.txt").write_text(backup)
+    ferry("keys", "revoke", fleet, "h0", "--undo")
+    assert serial() >= in_force  # only a lower one is refused
+
+
 @pytest.mark.parametrize("server", ["c0", "s0"])
 def test_revoking_a_servers_key_is_refused_and_names_the_remedy(fleet, server):
     before = (fleet / "revoked.txt").read_text()

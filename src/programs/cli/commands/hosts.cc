@@ -201,7 +201,11 @@ Exit check_safe_to_reboot(Client& client, const Json& given) {
   const std::string state = text(host, "state");
   const bool is_undrained = state == "in_service" || state == "cordoned";
   const std::string blocker = text(host, "blocker");
+  // Such as a hold on its reboot.
+  const bool empty_waits =
+      state == "draining" && number(host, "vms") == 0 && !text(host, "reason").empty();
   const std::string advice = !blocker.empty()      ? " " + blocker + "."
+                             : empty_waits         ? " Reason: " + text(host, "reason") + "."
                              : is_undrained        ? " Run 'ferry evacuate " + id + "'."
                              : state == "patching" ? " Its roll is busy with it."
                                                    : "";

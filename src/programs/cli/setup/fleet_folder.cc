@@ -64,11 +64,10 @@ std::string revoked_keys(const fs::path& folder) {
   return text.ends_with('\n') ? text : text + '\n';
 }
 
-// The number follows the clock too, so that it still rises if the folder comes from a backup.
+// The number follows the clock too, so that it still rises if the folder comes from a backup. Such
+// a folder may lack the revocation that is to be undone, so even the same keys get a new number.
 void write_revoked(const fs::path& folder, const std::string& text) {
-  const std::string old = revoked_keys(folder);
-  if (text == old) return;
-  const uint64_t serial = std::max<uint64_t>(config::serial_of(old) + 1, unix_time() / 1s);
+  const uint64_t serial = std::max<uint64_t>(config::serial_of(text) + 1, unix_time() / 1s);
   std::string_view heading = kRevokedHeading;
   heading.remove_suffix(1);
   std::string list = fmt::format("{}{}{}\n", heading, config::kBeforeSerial, serial);
@@ -380,7 +379,7 @@ size_t revoke_host(const fs::path& folder, const std::string& host) {
   for (std::string key; keys >> key;) {
     if (listed.find(key) == std::string::npos) lines += fmt::format("{}  # {}\n", key, host);
   }
-  write_revoked(folder, file.str() + lines);
+  if (!lines.empty()) write_revoked(folder, file.str() + lines);
   return std::ranges::count(lines, '\n');
 }
 
