@@ -32,10 +32,8 @@ class Survival {
       : qemu_(qemu),
         file_(folder / kSurvivorFile),
         notes_(notes),
-        is_successor_(notes.qemu.pid != 0),
-        is_allowed_(is_successor_) {}
+        is_allowed_(notes.qemu.pid != 0) {}
 
-  bool is_successor() const { return is_successor_; }
   Notes& notes() { return notes_; }
   // Call it before QEMU is changed as the notes now say. If they can't be written, it forbids.
   void save();
@@ -48,7 +46,6 @@ class Survival {
   const Process& qemu_;
   const std::filesystem::path file_;
   Notes notes_;
-  const bool is_successor_;
   bool is_allowed_;
 };
 

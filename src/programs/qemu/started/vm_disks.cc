@@ -18,8 +18,7 @@ DiskRounds::Parts Vm::parts_for_rounds() {
           .qemu = qemu,
           .local_files = [this] { return domain_.local_files(); },
           .folder = domain_.folder(),
-          .control_block_fd = guest::kControlBlockFd,
-          .may_inherit = survival_.is_successor()};
+          .control_block_fd = guest::kControlBlockFd};
 }
 
 bool Vm::has_writable_flash() {
