@@ -88,7 +88,8 @@ def _roll(fleet: Deployment) -> dict[str, Any]:
     assert (ended := job())["state"] == "completed", ended
     moves = fleet.api.get(f"/v1/migrations?job={job_id}")["items"]
     return {
-        "moves": [move["state"] for move in moves],
+        "moves": len(moves),
+        "aborts": [move["reason"] for move in moves if move["state"] != "completed"],
         "pauses": sum(move["pauses"] for move in moves),
         "stall_s": ended["stall_s"],
     }
