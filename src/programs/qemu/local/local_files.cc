@@ -159,7 +159,9 @@ std::string without_files(const std::string& xml, const wire::LocalDisks& local)
   if (!wire::has_files(local) || xml.empty()) return xml;
   const pugi::xml_document document = parse_xml(xml);
   for (Layer& layer : layers_in(document)) {
-    if (lists(local, layer.path)) layer.node.remove_child("source");
+    if (!lists(local, layer.path)) continue;
+    layer.node.remove_child("source");
+    layer.node.child("driver").remove_attribute("cache");  // which suits only some sources
   }
   return to_text(document);
 }

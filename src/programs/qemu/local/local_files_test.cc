@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/files.h"
+#include "programs/qemu/disks/host_cache.h"
 
 namespace ferry::qemu {
 namespace {
@@ -63,6 +64,13 @@ TEST_F(LocalFiles, AreThoseInAPoolEachOnceAndTheRestIsShared) {
   EXPECT_THAT(local.blocks(), testing::ElementsAre(wire::kMostDiskBlocks, 2U, 2U));
   EXPECT_THAT(without_files(xml, local), HasSubstr("shared/data"));
   EXPECT_THAT(without_files(xml, local), Not(HasSubstr("/pool/")));
+}
+
+TEST_F(LocalFiles, MayUseTheHostsCacheThoughADestinationHasYetToGetThem) {
+  const std::string xml =
+      domain("<disk><driver type='raw' cache='writeback'/>" + source("pool/base") + "</disk>");
+  ASSERT_FALSE(has_unfit_cache(xml));
+  EXPECT_FALSE(has_unfit_cache(without_files(xml, find_local_files(host, {.live = xml}).value())));
 }
 
 TEST_F(LocalFiles, AreNoneOnAHostWithoutPools) {
