@@ -27,6 +27,14 @@ class MoveMeter {
     PageServer::Copies copies;
     Time at;
   };
+  // A write shows only by spoiling a good copy. So each second counts by the share of the image that
+  // had one: 100 pages spoiled in 2 s, with a quarter of the image good, are 200 pages a second.
+  struct Writes {
+    double spoiled_pages = 0;
+    double watched_s = 0;
+
+    double pages_per_s() const { return watched_s > 0 ? spoiled_pages / watched_s : 0; }
+  };
 
   const uint64_t image_pages_;
   uint64_t pages_sent_ = 0;
@@ -34,11 +42,12 @@ class MoveMeter {
   Duration copied_for_{};  // before `copying_since_`
   std::optional<Time> copying_since_;
 
-  // A write shows only by spoiling a copy. So each second counts by the share of the image that had
-  // a copy: 100 pages spoiled in 2 s, with a quarter of the image copied, are 200 pages a second.
-  std::optional<Count> first_;
-  Count latest_;
-  double watched_s_ = 0;
+  std::optional<Count> latest_;
+  bool has_stood_ = false;  // since that count
+  Writes all_writes_;
+  // While a move stands, a busy guest runs out of copies to spoil, and so seems calm. These leave
+  // such times out.
+  Writes writes_while_copying_;
 };
 
 }  // namespace ferry::migration

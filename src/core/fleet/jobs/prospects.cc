@@ -255,9 +255,9 @@ void add_experience(const Model& model, const Migration& migration, Layout::Flow
   // Local disks come first, and may take hours. Their copy heeds no turns, and nobody waits for it.
   const bool copies_memory = wire::moves_disks(migration.spec) ? progress.pages_sent > 0
                                                                : progress.figures.bytes_done() > 0;
+  flow.window_closes = job && window_left_s(model, *job) <= kLastSecondsOfWindow;
   flow.takes_turns = copies_memory && !is_handover_held(model, migration) &&
-                     model.now() - progress.progressed_at() < kLongestStand &&
-                     (!job || window_left_s(model, *job) > kLastSecondsOfWindow);
+                     model.now() - progress.progressed_at() < kLongestStand && !flow.window_closes;
   flow.is_committed = migration.status->committed;
   flow.started_at = progress.figures.started_at();
   flow.precedence = migration.intent->precedence;

@@ -165,6 +165,7 @@ struct Layout {
     // It is getting somewhere and nothing holds it, so that others may be made to wait for it.
     bool takes_turns = false;
     bool is_committed = false;
+    bool window_closes = false;  // so soon that it can't wait for a turn
     double started_at = 0;
     Precedence precedence = Precedence::kGoes;  // as the last plan said
     uint64_t pages = 0;                         // of its guest; 0 = unknown

@@ -10,11 +10,12 @@ namespace {
 using Flow = Layout::Flow;
 using Precedence = Flow::Precedence;
 
-// Of its move's rate. The passes of a guest that writes so much level off before its rest is brief.
-constexpr double kWritesThatSplit = 0.9;
+// Of what its links claim. The passes of a guest that writes so much level off before its rest is
+// brief: one at 0.71 goes whole, and one at 0.81 is split.
+constexpr double kWritesThatSplit = 0.8;
 
 bool may_wait(const Layout& layout, const Flow& flow) {
-  return !flow.is_committed && flow.job != kNone && !layout.jobs[flow.job].fill &&
+  return !flow.is_committed && !flow.window_closes && flow.job != kNone && !layout.jobs[flow.job].fill &&
          !layout.jobs[flow.job].urgent && !layout.hosts[flow.source].under_test;
 }
 
@@ -29,21 +30,25 @@ bool outruns_its_links(const Layout& layout, const Flow& flow) {
 }
 
 // Those that can't wait come first. One that has its turn keeps it, and then the oldest is next.
-std::vector<Index> queue_flows(const Layout& layout) {
-  std::vector<Index> queue;
-  for (Index index = 0; index < layout.flows.size(); ++index) {
-    const Flow& flow = layout.flows[index];
-    if (flow.stage == Flow::Stage::kRunning && flow.takes_turns) queue.push_back(index);
-  }
-  std::ranges::stable_sort(queue, {}, [&](Index index) {
-    const Flow& flow = layout.flows[index];
-    return std::tuple(may_wait(layout, flow), flow.precedence, flow.started_at);
-  });
-  return queue;
+auto place_in_queue(const Layout& layout, const Flow& flow) {
+  return std::tuple(may_wait(layout, flow), flow.precedence, flow.started_at);
 }
 
-void share_links(const Layout& layout, const std::vector<Index>& queue,
-                 std::vector<Precedence>& precedence) {
+std::vector<Index> flows_where(const Layout& layout, const auto& is_wanted) {
+  std::vector<Index> flows;
+  for (Index index = 0; index < layout.flows.size(); ++index) {
+    if (is_wanted(index)) flows.push_back(index);
+  }
+  return flows;
+}
+
+void share_links(const Layout& layout, std::vector<Precedence>& precedence) {
+  std::vector<Index> queue = flows_where(layout, [&](Index index) {
+    return layout.flows[index].stage == Flow::Stage::kRunning && layout.flows[index].takes_turns;
+  });
+  if (queue.size() < 2) return;
+  std::ranges::stable_sort(
+      queue, {}, [&](Index index) { return place_in_queue(layout, layout.flows[index]); });
   Links links(layout);
   for (const Index index : queue) {
     const Flow& flow = layout.flows[index];
@@ -56,34 +61,57 @@ void share_links(const Layout& layout, const std::vector<Index>& queue,
   }
 }
 
-// A move that yields gets no place here, or it and the one that it yields to could await each
-// other.
-void stagger_splits(const Layout& layout, std::vector<Index> queue,
-                    std::vector<Precedence>& precedence) {
-  std::erase_if(queue, [&](Index index) {
-    const Flow& flow = layout.flows[index];
-    return precedence[index] == Precedence::kYields || !outruns_its_links(layout, flow);
-  });
-  const auto count_in = [&](std::vector<uint32_t>& by_rack, const Flow& flow) {
-    const Index from = layout.hosts[flow.source].rack;
-    const Index to = layout.hosts[flow.destination].rack;
-    ++by_rack[from];
-    if (to != from) ++by_rack[to];
-  };
-  std::vector<uint32_t> all(layout.racks.size());
-  for (const Index index : queue) count_in(all, layout.flows[index]);
+// How many guests behind each switch must be split, and how many of those may be now.
+class Splits {
+ public:
+  explicit Splits(const Layout& layout)
+      : layout_(layout), all_(layout.racks.size()), going_(layout.racks.size()) {}
 
-  std::vector<uint32_t> going(layout.racks.size());
-  const auto has_place = [&](Index host) {
-    const Index rack = layout.hosts[host].rack;
-    return 2 * going[rack] < all[rack];
-  };
-  for (const Index index : queue) {
-    const Flow& flow = layout.flows[index];
-    if (may_wait(layout, flow) && !(has_place(flow.source) && has_place(flow.destination))) {
-      precedence[index] = Precedence::kAwaitsSplit;
-    } else {
-      count_in(going, flow);
+  void add(const Flow& flow) { count_in(all_, flow); }
+  void let_go(const Flow& flow) { count_in(going_, flow); }
+  bool has_place_for(const Flow& flow) const {
+    return has_place(rack_of(flow.source)) && has_place(rack_of(flow.destination));
+  }
+
+ private:
+  Index rack_of(Index host) const { return layout_.hosts[host].rack; }
+  bool has_place(Index rack) const { return 2 * going_[rack] < all_[rack]; }
+  void count_in(std::vector<uint32_t>& by_rack, const Flow& flow) const {
+    ++by_rack[rack_of(flow.source)];
+    if (rack_of(flow.destination) != rack_of(flow.source)) ++by_rack[rack_of(flow.destination)];
+  }
+
+  const Layout& layout_;
+  std::vector<uint32_t> all_;
+  std::vector<uint32_t> going_;
+};
+
+// A move that yields gets no place here, or it and the one that it yields to could await each
+// other. One that is cut off or about to end keeps its place, since its guest is still at risk.
+//
+// Nobody waits for a move that takes no turns. But after a long outage all are such, and they come
+// back together. So they share what places the others have left, and those that are cut off last.
+void stagger_splits(const Layout& layout, std::vector<Precedence>& precedence) {
+  Splits splits(layout);
+  for (const bool takes_turns : {true, false}) {
+    std::vector<Index> queue = flows_where(layout, [&](Index index) {
+      const Flow& flow = layout.flows[index];
+      return flow.takes_turns == takes_turns && flow.stage != Flow::Stage::kParked &&
+             precedence[index] != Precedence::kYields && outruns_its_links(layout, flow);
+    });
+    std::ranges::stable_sort(queue, {}, [&](Index index) {
+      const Flow& flow = layout.flows[index];
+      const bool is_long_cut = !takes_turns && flow.stage == Flow::Stage::kStalled;
+      return std::pair(is_long_cut, place_in_queue(layout, flow));
+    });
+    for (const Index index : queue) splits.add(layout.flows[index]);
+    for (const Index index : queue) {
+      const Flow& flow = layout.flows[index];
+      if (may_wait(layout, flow) && !splits.has_place_for(flow)) {
+        precedence[index] = Precedence::kAwaitsSplit;
+      } else {
+        splits.let_go(flow);
+      }
     }
   }
 }
@@ -92,10 +120,8 @@ void stagger_splits(const Layout& layout, std::vector<Index> queue,
 
 std::vector<Precedence> give_precedence(const Layout& layout) {
   std::vector<Precedence> precedence(layout.flows.size(), Precedence::kGoes);
-  const std::vector<Index> queue = queue_flows(layout);
-  if (queue.size() < 2) return precedence;
-  share_links(layout, queue, precedence);
-  stagger_splits(layout, queue, precedence);
+  share_links(layout, precedence);
+  stagger_splits(layout, precedence);
   return precedence;
 }
 

@@ -102,6 +102,53 @@ TEST_F(Writers, HalfOfThoseThatMustBeSplitAwaitTheOthers) {
               ElementsAre(kGoes, kGoes, kGoes, kAwaitsSplit, kAwaitsSplit));
 }
 
+class Outrunners : public Writers {
+ protected:
+  using Stage = Layout::Flow::Stage;
+  Outrunners() { add_flows({850, 850, 850, 850}); }
+};
+
+TEST_F(Outrunners, ASplitGuestKeepsItsPlaceUntilItsMoveIsOver) {
+  for (const Stage stage : {Stage::kRunning, Stage::kEnding, Stage::kStalled}) {
+    for (const Index index : {2, 3}) {
+      layout.flows[index].is_committed = true;
+      layout.flows[index].stage = stage;
+    }
+    EXPECT_THAT(give_precedence(layout), ElementsAre(kAwaitsSplit, kAwaitsSplit, kGoes, kGoes));
+  }
+}
+
+TEST_F(Outrunners, AnOutageOfAnyLengthLetsNoMoreOfThemGo) {
+  for (const bool is_short : {true, false}) {
+    for (const Stage stage : {Stage::kStalled, Stage::kRunning}) {
+      for (Layout::Flow& flow : layout.flows) {
+        flow.stage = stage;
+        flow.takes_turns = is_short;
+      }
+      EXPECT_THAT(give_precedence(layout), ElementsAre(kGoes, kGoes, kAwaitsSplit, kAwaitsSplit));
+    }
+  }
+}
+
+TEST_F(Outrunners, NoneAwaitsAMoveThatHasLongBeenCutOff) {
+  layout.flows.resize(2);
+  layout.flows[0].is_committed = true;
+  layout.flows[0].stage = Stage::kStalled;
+  layout.flows[0].takes_turns = false;
+  for (const bool takes_turns : {true, false}) {
+    layout.flows[1].takes_turns = takes_turns;
+    EXPECT_THAT(give_precedence(layout), Each(kGoes));
+  }
+}
+
+TEST_F(Outrunners, NoneAwaitsItsSplitAsItsWindowCloses) {
+  for (Layout::Flow& flow : layout.flows) {
+    flow.window_closes = true;
+    flow.takes_turns = false;
+  }
+  EXPECT_THAT(give_precedence(layout), Each(kGoes));
+}
+
 TEST_F(Writers, NoneAwaitsItsSplitBecauseItsSourceIsSlow) {
   add_flows({100, 100});
   layout.flows[1].source = layout.flows[0].source;
