@@ -35,14 +35,16 @@ class BusyGuests : public ::testing::Test {
   }
 
   void count(double written_share) {
+    if (!rig.hosts["r0h0"].online()) return;
     const uint64_t sending = std::max<uint64_t>(sources.size() - count_told(Order::YIELDS), 1);
     const uint64_t pages = std::min(host_pages, uplink_pages / sending);
     for (ModelHosts::Image* source : sources) {
       if (!source->outbound || !source->allowed) continue;
       wire::MigrationReport& report = *source->outbound;
       if (report.spec().vm().has_disks()) continue;  // they are still being copied
-      report.set_pages_sent(report.pages_sent() +
-                            (source->precedence == Order::YIELDS ? 1 : pages));
+      const bool rests = source->precedence == Order::YIELDS ||
+                         (source->precedence == Order::AWAITS_SPLIT && rests_before_its_split);
+      report.set_pages_sent(report.pages_sent() + (rests ? 1 : pages));
       report.set_written_pages_per_s(
           static_cast<uint64_t>(written_share * kLinkPages * kStepsASecond));
     }
@@ -57,6 +59,10 @@ class BusyGuests : public ::testing::Test {
     }
   }
 
+  void set_switch(bool is_up) {
+    for (auto& [name, host] : rig.hosts.hosts) host.cut = !is_up && host.self.rack() == "r0";
+  }
+
   size_t count_told(Order::Precedence precedence) const {
     return std::ranges::count(sources, precedence, &ModelHosts::Image::precedence);
   }
@@ -65,6 +71,7 @@ class BusyGuests : public ::testing::Test {
   std::vector<ModelHosts::Image*> sources;
   uint64_t uplink_pages = 4 * kLinkPages;
   uint64_t host_pages = kLinkPages;
+  bool rests_before_its_split = false;
   std::string host_with_disk;
   uint64_t disk_blocks = 0;
 };
@@ -114,6 +121,30 @@ TEST_F(BusyGuests, OnlyHalfOfARacksOutrunnersMayBeSplit) {
   start(2);
   rig.run(10s);
   EXPECT_EQ(count_told(Order::AWAITS_SPLIT), 2U);
+}
+
+TEST_F(BusyGuests, MovesThatRestBeforeTheirSplitsDoNotMakeAnUplinkSeemNarrow) {
+  rests_before_its_split = true;
+  start(2);
+  EXPECT_FALSE(rig.run_until([&] { return count_told(Order::YIELDS) > 0; }, 30s));
+  EXPECT_EQ(count_told(Order::AWAITS_SPLIT), 2U);
+}
+
+// The outages begin at every point of the leader's windows.
+TEST_F(BusyGuests, NoOutageLetsMoreOutrunnersGoOrMakesTheirUplinkSeemNarrow) {
+  start(1);
+  rig.run(10s);
+  const auto is_wrong = [&] {
+    return count_told(Order::AWAITS_SPLIT) != 2 || count_told(Order::YIELDS) > 0;
+  };
+  for (const Duration outage : {2s, 4s, 25s}) {
+    for (Duration calm = 12s; calm < 15s; calm += 500ms) {
+      set_switch(/*is_up=*/false);
+      rig.run(outage);
+      set_switch(/*is_up=*/true);
+      ASSERT_FALSE(rig.run_until(is_wrong, calm)) << outage / 1s << " s, " << calm / 1ms << " ms";
+    }
+  }
 }
 
 TEST_F(BusyGuests, TheirRatesAreRecordedWithThem) {

@@ -34,6 +34,8 @@ constexpr Duration kRejectionsAreForgottenAfter = 20min;
 // Of what a narrow uplink carried, while some of its moves yield. Under this they yield in vain.
 constexpr double kLeastShareKept = 0.75;
 constexpr Duration kShortestWindow = 1s;
+// Hosts report twice a second, so an uplink that shows nothing for longer is cut off or unused.
+constexpr Duration kLongestGap = 1200ms;
 constexpr int kIdleWindowsOfATrial = 2;  // one may be the gap between two turns
 constexpr Duration kDisproofLasts = 5min;
 // Then moves are let onto the uplink again, or nobody would learn that it has been mended.
@@ -99,7 +101,19 @@ bool Crossings::are_slow() const {
          inside_.bytes / inside_.seconds >= kFarSlower * between_.bytes / between_.seconds;
 }
 
+// The leader hears of an outage late, so a window that ends just after it begins seems slow.
+void NarrowUplink::leave_out_outage(Time now) {
+  if (now - flowed_at_ <= kLongestGap) return;
+  window_ = {};
+  rate_ = std::exchange(rate_before_, std::nullopt).value_or(rate_);
+}
+
 void NarrowUplink::add(const Sample& sample) {
+  leave_out_outage(sample.at);
+  if (sample.bytes > 0) {
+    flowed_at_ = sample.at;
+    rate_before_.reset();
+  }
   if (std::exchange(window_.sampled_at, sample.at) != sample.at) {
     window_.length += sample.elapsed;
     window_.source = nullptr;
@@ -110,7 +124,8 @@ void NarrowUplink::add(const Sample& sample) {
     window_.yielded_for += sample.elapsed;
     return;
   }
-  window_.bytes_alone += sample.rate_alone * to_seconds(sample.elapsed);
+  window_.bytes_alone +=
+      sample.awaits_split ? sample.bytes : sample.rate_alone * to_seconds(sample.elapsed);
   window_.least_share = std::max(window_.least_share, sample.least_share);
   if (window_.source == nullptr) {
     window_.source = sample.source;
@@ -123,6 +138,7 @@ void NarrowUplink::add(const Sample& sample) {
 }
 
 void NarrowUplink::end_window(Time now) {
+  leave_out_outage(now);
   const Window window = std::exchange(window_, {});
   const double carried =
       window.length >= kShortestWindow ? window.bytes / to_seconds(window.length) : 0;
@@ -140,7 +156,7 @@ void NarrowUplink::end_window(Time now) {
       disproved_until_ = now + kDisproofLasts;
     }
   } else if (falls_short && window.shared_for > window.length / 2) {
-    rate_ = carried;
+    rate_before_ = std::exchange(rate_, carried);
     confirmed_at_ = now;
   }
   const bool holds =

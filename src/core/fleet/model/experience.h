@@ -160,6 +160,7 @@ class NarrowUplink {
     double rate_alone = 0;   // that its hosts' links and its cap would allow
     double least_share = 0;  // of that rate; see planner/links.h
     bool yields = false;
+    bool awaits_split = false;  // so it rests between its passes
   };
   void add(const Sample& sample);
   void end_window(Time now);
@@ -181,8 +182,12 @@ class NarrowUplink {
     bool is_shared = false;  // at that time
   };
 
+  void leave_out_outage(Time now);
+
   Window window_;
   double rate_ = 0;
+  Time flowed_at_;                     // when a move last sent anything
+  std::optional<double> rate_before_;  // if the rate has been lowered since then
   Time confirmed_at_;
   int idle_windows_ = 0;  // since moves last yielded to some purpose
   Time disproved_until_;

@@ -231,12 +231,13 @@ void Learner::sample_uplinks() {
     const NarrowUplink::Sample sample{
         .source = &source,
         .destination = &destination,
-        .at = now,
+        .at = model_.awake(),
         .elapsed = elapsed,
         .bytes = to_bytes(progress.pages_sent - before),
         .rate_alone = alone,
         .least_share = least_share(progress.written_bytes_per_s, alone),
-        .yields = move->yields()};
+        .yields = move->yields(),
+        .awaits_split = move->intent->precedence == Layout::Flow::Precedence::kAwaitsSplit};
     cell_.narrow_uplinks[source.rack()].out.add(sample);
     cell_.narrow_uplinks[destination.rack()].in.add(sample);
   }
