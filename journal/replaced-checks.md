@@ -711,3 +711,7 @@ None of these has had an independent check yet.
 - `hot_plugged_disk_moves_with_its_cache` demanded the refusal of a plugged file that names no cache mode. Its first replacement demanded only that the file arrives with no cache. **The independent check found that weaker,** since nothing then showed the refusal of any other plugged disk.
   It now also plugs in a device that names no mode, and demands what the old test did: the VM is shown as unmovable for its cache, and its source refuses a move before any stop.
   `cached_disk_is_not_taken writeback slow back` holds a cached file to P98. That last form awaits an independent check.
+
+## A guest's rate of writing
+Two tests in `move_meter_test.cc` expected a rate that counted stale copies as watched, which was [the bug](bugs/passes-outrunners-are-split-at-once.md). With the same counts they now expect exactly 111 and 17 pages a second, and not 100 and 10.
+Two new ones compare the rate with a modelled guest's true one. This has not had its independent check.

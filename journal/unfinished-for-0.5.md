@@ -30,7 +30,6 @@ At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between pa
 
 ## Leads
 - The main job in post-copy has not regressed. Three runs in turn stalled 1.15, 0.67 and 0.68 s a guest, against 0.98, 1.52 and 1.07 at 3ba5b251.
-- Behind a flapping switch, 2, 4 and 3 of four guests were split at once, where P234 allows half of those that must be. The cause is not known ([the runs](turns-for-writers.md)).
 - Letting guests go whole on long paths saved no lost time. [Its patch](experiments/whole-on-long-paths.patch) applies to bb60a85d.
 - One of nine real rolls ended with "no patched host carried guests", with a soak of 2 s and a load of 300. Seven more tries did not repeat it.
 - The documents' figures for `outrunner` and `big-guest` predate the rule for the handover.

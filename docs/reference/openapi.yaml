@@ -752,7 +752,7 @@ components:
         bytes_per_s: {type: number, description: "`bytes_sent` over `copying_s`"}
         passes: {type: integer, description: "Of pre-copy, with the one under way"}
         writes_slowed_s: {type: number, description: "For how long a policy's `slow_disk_writes` has limited its guest. `stall_s` does not count it"}
-        written_bytes_per_s: {type: number, description: "The mean rate at which its guest has spoiled copies. Absent in post-copy mode"}
+        written_bytes_per_s: {type: number, description: "The mean rate at which its guest writes, judged by the copies that it has spoiled. Absent in post-copy mode"}
         epoch: {type: integer}
         pauses: {type: integer}
         paused_for_s: {type: number}

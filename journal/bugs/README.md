@@ -53,6 +53,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
 ## Fixed (778)
+## Fixed (782)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -608,6 +609,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [old-settlement-loses-a-moved-guest](old-settlement-loses-a-moved-guest.md) | after a restore, a running guest was shown as lost for good |
 | [passes-guest-is-split-on-a-poor-path](passes-guest-is-split-on-a-poor-path.md) | a busy guest was split in a brownout, or between the flaps of a switch |
 | [passes-hung-receiver](passes-hung-receiver.md) | a guest was stopped for 5 s, for a waiting process that had hung long before |
+| [passes-outrunners-are-split-at-once](passes-outrunners-are-split-at-once.md) | behind a flapping switch, all of the guests that must be split could be at once |
 | [passes-owner-cannot-forbid-a-split](passes-owner-cannot-forbid-a-split.md) | no policy could keep a guest from being split |
 | [passes-patient-move-is-called-stuck](passes-patient-move-is-called-stuck.md) | a job was called stuck while its move made later passes |
 | [passes-writers-share-an-uplink](passes-writers-share-an-uplink.md) | busy guests were all split, though each could have gone whole alone |
