@@ -142,7 +142,8 @@ TEST_F(BusyGuests, NoOutageLetsMoreOutrunnersGoOrMakesTheirUplinkSeemNarrow) {
       set_switch(/*is_up=*/false);
       rig.run(outage);
       set_switch(/*is_up=*/true);
-      ASSERT_FALSE(rig.run_until(is_wrong, calm)) << outage / 1s << " s, " << calm / 1ms << " ms";
+      ASSERT_FALSE(rig.run_until(is_wrong, calm)) << outage / 1s << " s, " << calm / 1ms << " ms: "
+          << count_told(Order::AWAITS_SPLIT) << " await, and " << count_told(Order::YIELDS) << " yield";
     }
   }
 }

@@ -165,7 +165,7 @@ class NarrowUplink {
   void add(const Sample& sample);
   void end_window(Time now);
 
-  double rate() const { return rate_; }  // 0 unless it is narrow
+  double rate() const { return rate_before_.value_or(rate_); }  // 0 unless it is narrow
 
  private:
   struct Window {
