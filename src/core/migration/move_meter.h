@@ -27,8 +27,9 @@ class MoveMeter {
     PageServer::Copies copies;
     Time at;
   };
-  // A write shows only by spoiling a good copy. So each second counts by the share of the image that
-  // had one: 100 pages spoiled in 2 s, with a quarter of the image good, are 200 pages a second.
+  // A write shows only by spoiling a good copy. So each second counts by the share of the image
+  // that had one: 100 pages spoiled in 2 s, with a quarter of the image good, are 200 pages a
+  // second.
   struct Writes {
     double spoiled_pages = 0;
     double watched_s = 0;

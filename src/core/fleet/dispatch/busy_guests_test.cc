@@ -35,7 +35,7 @@ class BusyGuests : public ::testing::Test {
   }
 
   void count(double written_share) {
-    if (!rig.hosts["r0h0"].online()) return;
+    if (!rig.hosts["r0h0"].online() || rig.hosts.lanes_are_cut) return;
     const uint64_t sending = std::max<uint64_t>(sources.size() - count_told(Order::YIELDS), 1);
     const uint64_t pages = std::min(host_pages, uplink_pages / sending);
     for (ModelHosts::Image* source : sources) {
@@ -131,21 +131,34 @@ TEST_F(BusyGuests, MovesThatRestBeforeTheirSplitsDoNotMakeAnUplinkSeemNarrow) {
 }
 
 // The outages begin at every point of the leader's windows.
-TEST_F(BusyGuests, NoOutageLetsMoreOutrunnersGoOrMakesTheirUplinkSeemNarrow) {
+TEST_F(BusyGuests, NoFlapLetsMoreOutrunnersGoOrMakesTheirUplinkSeemNarrow) {
   start(1);
   rig.run(10s);
   const auto is_wrong = [&] {
     return count_told(Order::AWAITS_SPLIT) != 2 || count_told(Order::YIELDS) > 0;
   };
-  for (const Duration outage : {2s, 4s, 25s}) {
+  for (const Duration outage : {2s, 4s, 8s}) {
     for (Duration calm = 12s; calm < 15s; calm += 500ms) {
       set_switch(/*is_up=*/false);
       rig.run(outage);
       set_switch(/*is_up=*/true);
-      ASSERT_FALSE(rig.run_until(is_wrong, calm)) << outage / 1s << " s, " << calm / 1ms << " ms: "
-          << count_told(Order::AWAITS_SPLIT) << " await, and " << count_told(Order::YIELDS) << " yield";
+      ASSERT_FALSE(rig.run_until(is_wrong, calm))
+          << outage / 1s << " s, " << calm / 1ms << " ms: " << count_told(Order::AWAITS_SPLIT)
+          << " await, and " << count_told(Order::YIELDS) << " yield";
     }
   }
+}
+
+// The turns may change hands as the moves come back one by one, and each host hears of that apart.
+TEST_F(BusyGuests, HalfOfTheOutrunnersWaitThroughALongCutOfTheirLanes) {
+  start(1);
+  rig.run(10s);
+  const auto is_wrong = [&] { return count_told(Order::GOES) != 2; };
+  rig.hosts.lanes_are_cut = true;
+  EXPECT_FALSE(rig.run_until(is_wrong, 25s));
+  rig.hosts.lanes_are_cut = false;
+  rig.run(1s);
+  EXPECT_FALSE(rig.run_until(is_wrong, 20s));
 }
 
 TEST_F(BusyGuests, TheirRatesAreRecordedWithThem) {

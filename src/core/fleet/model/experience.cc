@@ -101,8 +101,8 @@ bool Crossings::are_slow() const {
          inside_.bytes / inside_.seconds >= kFarSlower * between_.bytes / between_.seconds;
 }
 
-// The leader hears of an outage late, so a window that ends just after it begins seems slow. A lower
-// rate therefore counts only once more pages have crossed, with no such gap.
+// The leader hears of an outage late, so a window that ends just after it begins seems slow. A
+// lower rate therefore counts only once more pages have crossed, with no such gap.
 void NarrowUplink::leave_out_outage(Time now) {
   if (now - flowed_at_ <= kLongestGap) return;
   window_ = {};

@@ -71,8 +71,8 @@ void note_pages_sent(Progress& progress, const wire::MigrationReport& report, Ti
   if (before > 0 && before != progress.pages_sent && do_arrive) progress.resent_at = now;
 }
 
-// The source's mean rests on a handful of samples at first. Later it falls if the guest's writes are
-// uneven, since a page that is written twice between two copies counts once.
+// The source's mean rests on a handful of samples at first. Later it falls if the guest's writes
+// are uneven, since a page that is written twice between two copies counts once.
 void note_writes(Progress& progress, const wire::MigrationReport& report) {
   constexpr double kShareToTell = 0.25;  // of the first pass
   const api::Migration& figures = progress.figures;

@@ -15,8 +15,9 @@ using Precedence = Flow::Precedence;
 constexpr double kWritesThatSplit = 0.8;
 
 bool may_wait(const Layout& layout, const Flow& flow) {
-  return !flow.is_committed && !flow.window_closes && flow.job != kNone && !layout.jobs[flow.job].fill &&
-         !layout.jobs[flow.job].urgent && !layout.hosts[flow.source].under_test;
+  return !flow.is_committed && !flow.window_closes && flow.job != kNone &&
+         !layout.jobs[flow.job].fill && !layout.jobs[flow.job].urgent &&
+         !layout.hosts[flow.source].under_test;
 }
 
 // This goes by what the links claim. A move that awaits its split goes on copying, so behind a slow
