@@ -209,6 +209,48 @@ TEST(PacerRate, AHostWithManySlowFlowsClimbsBehindADelayThatNeverGoes) {
   }
 }
 
+// The mean rate of the slowest of a host's ten moves, which begin at the least rate. Their round
+// trips wander as on a machine that is short of CPU, and now and then a packet is sent again.
+double slowest_of_ten(Duration duration, bool losses_are_real) {
+  Budget budget;
+  std::deque<Pacer> pacers;
+  while (pacers.size() < 40) pacers.emplace_back(budget, "destination");
+  Time now{1000s};
+  for (Pacer& pacer : pacers) pacer.start(now);
+  std::vector<Time> due(10, now);
+  std::vector<uint64_t> fetches(due.size());
+  std::mt19937 random(1);
+  for (const Time end = now + duration; now < end; now += 100us) {
+    for (size_t i = 0; i < due.size(); ++i) {
+      if (now < due[i]) continue;
+      LaneSample sample{kFetchBytes, 0, 13ms + 1ms * (random() % 40), 8ms};
+      if (++fetches[i] % 10 == 0) sample.lost_bytes = 1448;
+      if (fetches[i] % 10 == 1 && !losses_are_real) sample.found_bytes = 1448;
+      pacers[i].on_sample(1, sample, now);
+      due[i] = now + from_seconds(kFetchBytes / static_cast<double>(pacers[i].lane_rate(1)));
+    }
+  }
+  return static_cast<double>(std::ranges::min(fetches) * kFetchBytes) / to_seconds(duration);
+}
+
+TEST(PacerRate, OnlyRealLossesHoldASlowFlowBack) {
+  EXPECT_GT(slowest_of_ten(5s, false), 0.7 * kAmpleRate);
+  EXPECT_LT(slowest_of_ten(5s, true), 0.4 * kAmpleRate);
+}
+
+// A thin spell has left each lane's TCP a threshold of two or three packets.
+TEST(PacerRate, TcpStartsAfreshOnceAnOverloadIsOver) {
+  Host host;
+  host.pacer.share().on_resumed(host.now);
+  for (int answer = 0; answer < 20; ++answer) {
+    host.now += 100ms;
+    host.answer(5ms, kLeastRoundTrip, true);
+  }
+  EXPECT_EQ(host.pacer.lane_pace(1, host.now).fresh_starts, 0);
+  host.run(5s, 25e6);
+  EXPECT_EQ(host.pacer.lane_pace(1, host.now).fresh_starts, 1);
+}
+
 // Each fetch waits for a thread at both ends, while the kernels acknowledge at once.
 TEST(PacerRate, AFlowWhoseThreadsAreLateOutgrowsTheSmallestWindow) {
   constexpr Duration kTurnaround = 250ms;

@@ -10,10 +10,8 @@ namespace {
 
 constexpr double kFirstRate = 512 * kKiB;
 constexpr double kLeastRate = kPageBytes;
-// The ration ends at this rate for each migration, where its own pacer gets enough round trips to
-// take over. A host that has lost nothing must reach as much as a crowd would, since it
-// may just have been the first of one.
-constexpr double kAmpleRate = 1e6;
+// The ration ends at kAmpleRate for each migration. A host that has lost nothing must reach as much
+// as a crowd would, since it may just have been the first of one.
 constexpr uint32_t kLeastCrowd = 4;  // migrations
 constexpr Duration kLifetime = 4s;   // without a loss
 
@@ -29,7 +27,6 @@ constexpr double kBackOff = 0.8;
 // Every host gains the same each second, which evens out their shares. After a while with no loss
 // it grows by a share in each period, as in TCP's slow start, to find a link that has recovered.
 constexpr double kGainPerSecond = 32 * kKiB;
-constexpr Duration kLongCalm = 1s;
 constexpr double kSlowStart = 1.5;
 constexpr double kMostAhead = 3;  // of what is delivered
 // Losses are reported late, and those of one flood must not be answered twice.
@@ -46,6 +43,7 @@ void Ration::expect_crowd(Time now) {
   rationed_ = Rationed{kFirstRate, now + kLifetime};
   period_.reset();
   lost_at_.reset();
+  setbacks_.clear();
   stray_bytes_ = 0;
 }
 
@@ -59,6 +57,7 @@ bool Ration::is_calm(Time now) const {
 
 void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) {
   if (!period_) period_ = Period{now};
+  take_back(static_cast<double>(sample.found_bytes), now);
   // A crowd's losses are most likely its own, and hold up the others' resumes.
   const bool is_far = sample.least_round_trip > kLongestRoundTrip && migrations <= kLeastCrowd;
   const bool is_excused = follows_an_outage(now) && is_far && sample.lost_bytes > 0;
@@ -78,6 +77,26 @@ void Ration::on_sample(const LaneSample& sample, uint32_t migrations, Time now) 
   end_period(*std::exchange(period_, Period{now}), migrations, now);
 }
 
+// It doesn't matter which lane's losses they were, so the latest are undone first.
+void Ration::take_back(double bytes, Time now) {
+  const double unanswered = std::min(bytes, period_->lost_bytes);
+  period_->lost_bytes -= unanswered;
+  period_->lost_in_a_queue = std::min(period_->lost_in_a_queue, period_->lost_bytes);
+  bytes -= unanswered;
+  while (!setbacks_.empty() && setbacks_.front().at + kLifetime < now) setbacks_.pop_front();
+  for (; !setbacks_.empty() && rate(now); setbacks_.pop_back()) {
+    Setback& last = setbacks_.back();
+    if (bytes < last.bytes) {
+      last.bytes -= bytes;
+      return;
+    }
+    bytes -= last.bytes;
+    if (last.rationed) last.rationed->rate = std::max(last.rationed->rate, rationed_->rate);
+    rationed_ = last.rationed;
+    lost_at_ = last.lost_at;
+  }
+}
+
 bool Ration::follows_an_outage(Time now) {
   const Time before = std::exchange(sampled_at_, now).value_or(now);
   if (now > before + kOutage) outage_told_at_ = now + kTimeToTell;
@@ -95,6 +114,7 @@ bool Ration::is_stray(const Period& period, Time now) {
 
 // Light loss with no queue is not congestion, so it does not lower the rate.
 void Ration::end_period(const Period& period, uint32_t migrations, Time now) {
+  if (period.lost_bytes > 0) setbacks_.push_back({now, period.lost_bytes, rationed_, lost_at_});
   const double sent = period.delivered_bytes + period.lost_bytes;
   const double seconds = to_seconds(now - period.began_at);
   const double delivered = period.delivered_bytes / seconds;

@@ -84,6 +84,41 @@ TEST(Ration, StrayLossesDoNotKeepItAliveOnceTheLinkIsMended) {
   EXPECT_FALSE(ration.rate(now));
 }
 
+// A host that is short of CPU: a packet is sent again three times a second, and proves needless.
+TEST(Ration, LossesThatAreTakenBackNeitherKeepItAliveNorLowerIt) {
+  for (const bool are_taken_back : {false, true}) {
+    Time now{1000s};
+    Ration ration;
+    ration.expect_crowd(now);
+    const auto run = [&](Duration duration, uint64_t found_bytes) {
+      for (int step = 0; step < duration / 50ms; ++step, now += 50ms) {
+        LaneSample sample{kPageBytes, step % 6 == 0 ? 2 * 1448U : 0, 5ms, 100us};
+        if (step % 6 == 3) sample.found_bytes = found_bytes;
+        ration.on_sample(sample, kMigrations, now);
+      }
+    };
+    run(6s, 0);
+    const double thin = ration.rate(now).value();
+    run(3s, are_taken_back ? 2 * 1448 : 0);
+    EXPECT_EQ(ration.rate(now).value() > 2 * thin, are_taken_back);
+    run(1500ms, are_taken_back ? 2 * 1448 : 0);
+    EXPECT_EQ(ration.rate(now).has_value(), !are_taken_back);
+  }
+}
+
+TEST(Ration, NoMoreIsUndoneThanIsTakenBack) {
+  Time now{1000s};
+  Ration ration;
+  ration.expect_crowd(now);
+  for (int step = 0; step < 200; ++step, now += 50ms) {
+    LaneSample sample{4 * kPageBytes, step % 4 == 0 ? 2 * 1448U : 0, 5ms, 100us};
+    if (step % 4 == 2) sample.found_bytes = 1448;
+    ration.on_sample(sample, kMigrations, now);
+  }
+  EXPECT_TRUE(ration.is_needed(now));
+  EXPECT_FALSE(ration.is_calm(now));
+}
+
 // One page in each round trip. Gives how long the ration then lasts.
 Duration outlast(Ration& ration, Time now, Duration round_trip) {
   const Time began = now;

@@ -1,0 +1,49 @@
+"""Runs a lab whose agents and delay line each stand still for half of the time.
+
+    python3 journal/experiments/with_stalls.py LONGEST_MS python3 -m tests.lab run ...
+
+That is what an overloaded machine does to them, but it can be repeated, and leaves CPU to spare.
+"""
+
+import contextlib
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+STALLED = ("ferry-agent", "ferry-delay-lin")  # the kernel keeps 15 letters of a name
+
+
+def descendants(pid):
+    with contextlib.suppress(OSError):
+        for children in Path(f"/proc/{pid}/task").glob("*/children"):
+            for child in map(int, children.read_text().split()):
+                yield child, Path(f"/proc/{child}/comm").read_text().strip()
+                yield from descendants(child)
+
+
+longest_s = float(sys.argv[1]) / 1000
+lab = subprocess.Popen(sys.argv[2:])
+turns = {}  # by process: its descriptor, when it next changes, and whether it runs
+looked_at = 0.0
+while lab.poll() is None:
+    now = time.monotonic()
+    if now > looked_at + 2:
+        looked_at = now
+        for pid, name in descendants(lab.pid):
+            if name in STALLED and pid not in turns:
+                with contextlib.suppress(ProcessLookupError):
+                    turns[pid] = os.pidfd_open(pid), now, True
+    for pid, (process, due, runs) in turns.items():
+        if now >= due:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(process, signal.SIGSTOP if runs else signal.SIGCONT)
+            turns[pid] = process, now + random.uniform(0, longest_s), not runs
+    time.sleep(0.002)
+for process, _, _ in turns.values():
+    with contextlib.suppress(ProcessLookupError):
+        signal.pidfd_send_signal(process, signal.SIGCONT)
+sys.exit(lab.returncode)
