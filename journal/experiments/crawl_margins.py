@@ -39,7 +39,7 @@ def margins(history, recovery):
     for _, healed in sorted(recovery.disturbed) if counts else []:
         began = max(healed, move.in_flight_from, history.bulk_held_until)
         ended = min(began + RESUME_LIMIT_S, landed, counts[-1][0])
-        if ended < began + 3 or overlap_s(began, ended, recovery.disturbed):
+        if ended < began + 1 or overlap_s(began, ended, recovery.disturbed):
             continue
         due = crawl._SHARE * crawl._fair_mbit(history, move, began, ended)
         starts = (began + step / 4 for step in range(int(4 * (min(landed, history.end) - began))))
@@ -51,7 +51,7 @@ for folder in sys.argv[1:]:
     run = History(Records(Path(folder)))
     found = sorted(one for move in run.migrations for one in margins(run, Recovery(run, move)))
     if not found:
-        print(f"{folder}: no move had 3 s left after a fault")
+        print(f"{folder}: no move had a second left after a fault")
         continue
     ratios, climbs = [one[0] for one in found], [one[1] for one in found]
     print(

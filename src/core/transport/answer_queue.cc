@@ -9,7 +9,8 @@ namespace {
 
 // What is on its way may amount to this much of the ration, or to one answer.
 constexpr Duration kInFlight = 4ms;
-constexpr Duration kLongestRoundTrip = 50ms;
+constexpr Duration kMostEarned = 250ms;  // of the ration, besides
+constexpr Duration kLongestCatchUp = 50ms;
 // However low the rate, and even if no receipt comes, every sender has a turn in this time.
 constexpr Duration kLongestCycle = 4s;
 constexpr Duration kLongestTurn = 1s;
@@ -39,9 +40,9 @@ std::optional<Time> AnswerQueue::ask(Sender sender, const Answer& answer, double
   uint64_t in_flight = 0;
   for (const Entry& one : on_the_way_)
     in_flight += yields || now < one.until ? one.answer.bytes : 0;
-  const Duration ahead = kInFlight + (is_calm ? round_trip_ : 0ns);
-  const bool has_room =
-      in_flight == 0 || static_cast<double>(in_flight + answer.bytes) <= rate * to_seconds(ahead);
+  earned_bytes_ = is_calm ? std::min(earned_bytes_, rate * to_seconds(kMostEarned)) : 0;
+  const double room = rate * to_seconds(kInFlight) + earned_bytes_;
+  const bool has_room = in_flight == 0 || static_cast<double>(in_flight + answer.bytes) <= room;
   if (first() != sender || !has_room) return now + kAskInterval;
   const Duration gap = from_seconds(static_cast<double>(sent_bytes_) / rate);
   const Time due = sent_at_ + std::min(gap, longest_turn * (yields ? kStarvedTurns : 1));
@@ -52,10 +53,10 @@ std::optional<Time> AnswerQueue::ask(Sender sender, const Answer& answer, double
 
   waiting_.erase(place);
   const int turns = now < receipt_at_ + kReceiptRemembered ? kTurnsWhileReceiptsCome : 1;
-  on_the_way_.push_back({sender, answer, now + std::min(turns * longest_turn, kLongestTurn), now});
+  on_the_way_.push_back({sender, answer, now + std::min(turns * longest_turn, kLongestTurn)});
   // Once losses have ceased, a late thread may catch up. The ration grows only with what is
   // delivered, which would otherwise be one answer each time that the thread ran.
-  sent_at_ = is_calm ? std::clamp(due, now - kLongestRoundTrip, now) : now;
+  sent_at_ = is_calm ? std::clamp(due, now - kLongestCatchUp, now) : now;
   sent_bytes_ = answer.bytes;
   return std::nullopt;
 }
@@ -66,9 +67,7 @@ void AnswerQueue::on_receipt(Sender sender, uint64_t fetch, Time now) {
   });
   if (found == on_the_way_.end()) return;
   receipt_at_ = now;
-  // It falls at once and rises slowly, so an answer that was sent twice teaches little.
-  const Duration took = std::min(now - found->sent_at, kLongestRoundTrip);
-  round_trip_ = std::min(took, round_trip_ + (took - round_trip_) / 4);
+  earned_bytes_ += static_cast<double>(found->answer.bytes);
   on_the_way_.erase(found);
 }
 

@@ -13,8 +13,9 @@ namespace ferry::transport {
 // on its way at once, as little as one answer for the whole host, until the destination's receipt
 // comes. That is TCP's conservation of packets (Jacobson, SIGCOMM 1988) across connections: a host
 // whose page is being lost and sent again adds nothing more to the load, and needs no estimate of
-// the link to know that. Once losses have ceased, a round trip's worth may be on its way besides.
-// The ration grows only with what is delivered, so on a long path it could not grow otherwise.
+// the link to know that. Once losses have ceased, each receipt makes room for one more answer, as
+// in TCP's slow start. The ration grows only with what is delivered, so it could not grow otherwise
+// where receipts take long.
 class AnswerQueue {
  public:
   using Sender = const void*;
@@ -44,7 +45,6 @@ class AnswerQueue {
     Sender sender;
     Answer answer;
     Time until;
-    Time sent_at{};
   };
 
   std::vector<Entry> waiting_;
@@ -52,7 +52,7 @@ class AnswerQueue {
   Time sent_at_;
   Time receipt_at_ = Time::min();
   uint64_t sent_bytes_ = 0;  // in the last answer
-  Duration round_trip_{};    // from an answer to its receipt, lately
+  double earned_bytes_ = 0;  // of room, by receipts since losses ceased
 };
 
 }  // namespace ferry::transport
