@@ -33,7 +33,7 @@ TEST(DestinationChannel, DialsAgainAtOnceIfABulkLaneNeverConnects) {
 
 // A destination with a made-up source, on a host whose budget it shares.
 struct Arrival {
-  Arrival(transport::Budget& budget, uint64_t pages, Duration round_trip) {
+  Arrival(const transport::Budget& budget, uint64_t pages, Duration round_trip) {
     Destination::prepare(record, testing::Pair::order_for(pages, wire::HYBRID), 1,
                          std::string(wire::kProofBytes, 's'));
     destination.emplace(record, PageSet(pages), PageSet(pages), 2, Settings{}, now, nullptr,
@@ -57,16 +57,6 @@ struct Arrival {
     return destination->poll(now);
   }
 
-  std::optional<wire::Fetch> first_fetch() {
-    wire::LaneMessage proceed;
-    proceed.mutable_proceed()->set_data_pages(1000);
-    for (const Effect& effect : hear(proceed)) {
-      const auto* send = std::get_if<Send>(&effect);
-      if (send != nullptr && send->message.has_fetch()) return send->message.fetch();
-    }
-    return std::nullopt;
-  }
-
   const Time now{1000s};
   DestinationRecord record{};
   std::optional<Destination> destination;
@@ -75,7 +65,7 @@ struct Arrival {
 
 TEST(DestinationChannel, DialsTheLanesThatItTakesToFillAFarPath) {
   const auto lanes = [](uint32_t link_mbit, uint64_t mib, Duration round_trip) {
-    transport::Budget budget(link_mbit);
+    const transport::Budget budget(link_mbit);
     return Arrival(budget, mib * kMiB / kPageBytes, round_trip).bulk_lanes;
   };
   EXPECT_EQ(lanes(1000, 2048, 1ms), 2);
@@ -83,29 +73,6 @@ TEST(DestinationChannel, DialsTheLanesThatItTakesToFillAFarPath) {
   EXPECT_EQ(lanes(1000, 2048, 150ms), 8);
   EXPECT_EQ(lanes(100, 2048, 150ms), 2);
   EXPECT_EQ(lanes(1000, 64, 150ms), 2) << "so small a guest is not worth more handshakes";
-}
-
-TEST(DestinationChannel, APrecopyTellsItsSourceOfAGuestThatIsSplitHere) {
-  for (const Duration ago : {0s, 2s}) {
-    transport::Budget budget;
-    Arrival arrival(budget, 4096, 1ms);
-    budget.on_split_guest(arrival.now - ago);
-    const std::optional<wire::Fetch> fetch = arrival.first_fetch();
-    ASSERT_TRUE(fetch);
-    EXPECT_EQ(fetch.value_or(wire::Fetch{}).beside_faults(), ago == 0s);
-  }
-}
-
-TEST(DestinationChannel, BothEndsOfASplitGuestTellTheirHosts) {
-  testing::Pair pair(testing::Pair::order_for(4096, wire::HYBRID));
-  ASSERT_TRUE(pair.run_until([](const testing::Packet& packet) { return !packet.pages.empty(); }));
-  EXPECT_FALSE(pair.source_budget->has_split_guest(pair.now));
-  EXPECT_FALSE(pair.destination_budget->has_split_guest(pair.now));
-  ASSERT_TRUE(pair.run_until([](const testing::Packet& packet) {
-    return packet.message.has_pages() && packet.message.pages().synced_to() > 0;
-  }));
-  EXPECT_TRUE(pair.source_budget->has_split_guest(pair.now));
-  EXPECT_TRUE(pair.destination_budget->has_split_guest(pair.now));
 }
 
 TEST(DestinationChannel, BothEndsWaitLongerWhileEitherIsOverworked) {

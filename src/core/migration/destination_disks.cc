@@ -82,7 +82,7 @@ void Destination::pull_blocks(Time now) {
     window.on_asked(fetch->disk_blocks(), now);
     fetch->set_capped(window.is_capped());
     bulk_turn_at_ = now;
-    send_fetch(*lane, std::move(*fetch), now);
+    *send(*lane, now).message.mutable_fetch() = std::move(*fetch);
   }
 }
 

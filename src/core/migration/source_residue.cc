@@ -2,8 +2,6 @@
 //
 // Promise 2 needs nothing new for it. As in any pass, a dirty bit is cleared only for a fetch whose
 // page has no older copy, so a stop may be given up at any step.
-#include <cmath>
-
 #include "core/migration/source.h"
 
 namespace ferry::migration {
@@ -21,7 +19,7 @@ bool Source::may_send_residue(const Agreed& agreed) const {
 }
 
 double Source::bytes_per_s(Time now) {
-  const double rate = std::min(send_rate_.bytes_per_s(), pacer_.carried().value_or(INFINITY));
+  const double rate = send_rate_.bytes_per_s();
   const uint64_t rationed = ration(now);
   return rationed != 0 ? std::min(rate, static_cast<double>(rationed)) : rate;
 }

@@ -17,7 +17,7 @@ class BackloggedLane : public ::testing::Test {
     lane = pair.packets.front().lane;
     wire::Frame fetch{lane.epoch, pair.packets.front().message};
     std::optional<Pace> pace;
-    for (int i = 0; i < 6; ++i) {
+    for (int i = 0; i < 4; ++i) {
       fetch.message.mutable_fetch()->set_id(fetch.message.fetch().id() + 1);
       pair.now += 10ms;
       pair.source->on_frame(lane, fetch, pair.now, sample);

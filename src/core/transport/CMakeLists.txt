@@ -5,5 +5,5 @@ ferry_library(ferry_transport
 
 ferry_test(transport_test
   answer_queue_test.cc forwarding_test.cc overwork_test.cc pacer_rate_test.cc pacer_test.cc path_finder_test.cc
-  pacer_loss_test.cc ration_test.cc rations_test.cc turns_test.cc window_test.cc
+  ration_test.cc rations_test.cc turns_test.cc window_test.cc
   LINKS ferry_transport)

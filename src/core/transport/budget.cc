@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kSendingLately = 100ms;
 constexpr Duration kHeardLately = 5s;  // longer than an answer waits for its turn
-constexpr Duration kSplitLately = 1s;  // a split guest's bulk asks far more often than this
 // Of a full Ethernet frame, with the gap after it, this much is TCP's payload.
 constexpr double kPayload = 1448.0 / 1538;
 constexpr double kLeastForBulk = 0.5;  // of the link, since only bulk puts an end to the faults
@@ -23,10 +22,6 @@ Budget::Budget(uint32_t link_mbit)
 void Budget::set_wall_clock_offset(Duration offset) {
   const MutexLock held(mutex_);
   wall_clock_offset_ = offset;
-}
-
-bool Budget::has_split_guest(Time now) const {
-  return now < split_guest_at_.load(std::memory_order_relaxed) + kSplitLately;
 }
 
 uint32_t Budget::lanes_to_fill(Duration round_trip) const {
@@ -75,10 +70,8 @@ Budget::Share::Part Budget::Share::claim(Rates rates, Time now) {
   rates_ = rates;
   sent_at_ = now;
   uint32_t senders = 1;
-  uint32_t under_way = 0;
   Rates others;
   for (const Share* share : budget_.shares_) {
-    under_way += now < std::max(share->sent_at_, share->heard_at_) + kHeardLately;
     if (share == this || share->sent_at_ + kSendingLately < now) continue;
     ++senders;
     others.bulk += share->rates_.bulk;
@@ -89,7 +82,7 @@ Budget::Share::Part Budget::Share::claim(Rates rates, Time now) {
   const double link = std::max(room / senders, rates.bulk + (room - used) / senders);
   // The kernel does not make up for the time in which a lane was idle or its timer was late. So the
   // paces may exceed the link by as much as the host's lanes together fall short of it.
-  return {senders, link, link * std::max(room / std::max(used, 1.0), 1.0), under_way};
+  return {senders, link, link * std::max(room / std::max(used, 1.0), 1.0)};
 }
 
 void Budget::Share::change_path(std::string path) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <string>
@@ -13,8 +12,8 @@
 namespace ferry::transport {
 
 // What the pacers of one host share, as in the Congestion Manager (RFC 3124): its link, the least
-// round trip to each other host, its rations, and whether any guest is split here. None of this
-// needs to survive a crash. Thread-safe.
+// round trip to each other host, and its rations. None of this needs to survive a crash.
+// Thread-safe.
 class Budget {
  public:
   // One migration's place in the budget, for as long as it exists.
@@ -27,10 +26,9 @@ class Budget {
     Budget& budget() const { return budget_; }
     uint32_t migrations() const;  // that are leaving the host
     struct Part {
-      uint32_t senders;    // the migrations that have sent bulk lately, with this one
-      double link;         // the most that this one may send of what the host's link carries
-      double most_pace;    // that it may take to send so much
-      uint32_t under_way;  // as `senders`, with those that are slow or wait for their turn
+      uint32_t senders;  // the migrations that have sent bulk lately, with this one
+      double link;       // the most that this one may send of what the host's link carries
+      double most_pace;  // that it may take to send so much
     };
     struct Rates {
       double bulk = 0;
@@ -80,10 +78,6 @@ class Budget {
 
   // How far the wall clock is ahead of the times that the pacers are given.
   void set_wall_clock_offset(Duration offset);
-  // A split guest has asked for pages, at either end of its move. Its faults and their answers
-  // cross this host's link both ways, so they would wait behind a queue in either direction.
-  void on_split_guest(Time now) { split_guest_at_.store(now, std::memory_order_relaxed); }
-  bool has_split_guest(Time now) const;
   // How many bulk lanes it takes to fill the host's link, on a path of this round trip.
   uint32_t lanes_to_fill(Duration round_trip) const;
   // Whether any path is.
@@ -93,7 +87,6 @@ class Budget {
 
  private:
   const double link_;
-  std::atomic<Time> split_guest_at_ = Time::min();
   mutable Mutex mutex_;
   std::vector<const Share*> shares_ FERRY_GUARDED_BY(mutex_);
   std::map<std::string, Duration> least_round_trips_ FERRY_GUARDED_BY(mutex_);

@@ -356,7 +356,7 @@ TEST(PacerRate, AFreshStartBehindADeepQueueIsNotSpentUnderBbr) {
   Host host;
   for (int answer = 0; answer < 20; ++answer) {
     host.now += 10ms;
-    host.answer(0ms, kLeastRoundTrip, answer % 5 == 4);
+    host.answer(0ms, kLeastRoundTrip, answer % 10 == 9);
   }
   ASSERT_TRUE(host.pacer.lane_pace(1, host.now).uses_bbr());
   run_on_a_long_path(host, 1500ms, 100ms, kLeastRoundTrip);

@@ -7,7 +7,8 @@
 
 namespace ferry::transport {
 
-// From this rate on, in bytes a second, a migration's pacer has enough rounds to steer by the queue.
+// From this rate on, in bytes a second, a migration's pacer has enough rounds to steer by the
+// queue.
 constexpr double kAmpleRate = 1e6;
 // After so long with no loss, the link may have recovered, and a low rate grows as in a slow start.
 constexpr Duration kLongCalm = 1s;
@@ -19,8 +20,9 @@ constexpr Duration kLongCalm = 1s;
 // rate (answer_queue.h). This is Swift's pacing below one packet a round trip, done for a whole
 // host.
 //
-// A host that is short of CPU sends many a packet again that was only late. Whatever such a loss did
-// to the ration is undone once TCP knows that (as in RFC 3708), so only real losses keep it alive.
+// A host that is short of CPU sends many a packet again that was only late. Whatever such a loss
+// did to the ration is undone once TCP knows that (as in RFC 3708), so only real losses keep it
+// alive.
 //
 // On a far path (flight.h) it gets too few round trips to recover from a wrong cut. So there, an
 // outage's losses only prolong it, and the time that an answer spends on its way is not counted.

@@ -93,16 +93,13 @@ void Pair::build(wire::Role role) {
   std::erase_if(disk_jobs_, [&](const auto& job) { return job.first == role; });
   if (role == SOURCE) {
     asked_of_source_.clear();
-    source.reset();
-    source.emplace(source_record, view(copied_), memory_, Settings{}, now,
-                   &source_budget.emplace());
-    source->allow_handover();
+    source.emplace(source_record, view(copied_), memory_, Settings{}, now).allow_handover();
   } else {
     dials_.clear();
     asked_of_destination_.clear();
     destination
         .emplace(destination_record, view(held_), view(provisional_), bulk_lanes_, Settings{}, now,
-                 &kept_state_, &destination_budget.emplace())
+                 &kept_state_)
         .on_reserving();
     if (is_reserved_) destination->on_prepared();
   }

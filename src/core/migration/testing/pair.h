@@ -95,8 +95,6 @@ class Pair {
   // What has arrived and happened since the last call, a line each, bulk and heartbeats aside.
   std::string take_transcript() { return std::exchange(transcript_, {}); }
 
-  std::optional<transport::Budget> source_budget;  // each is lost with its agent
-  std::optional<transport::Budget> destination_budget;
   std::optional<Source> source;
   std::optional<Destination> destination;
   std::deque<Packet> packets;
