@@ -47,7 +47,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [lifting-the-pace](lifting-the-pace.md) | why a fast flow was for a while unpaced until it met a queue | [a patch](experiments/lifting-the-pace.patch) |
 | [tcp-or-pacer](tcp-or-pacer.md) | pre-copy under plain TCP, beside a tenant and a split neighbour; what replaced the lift | [a patch](experiments/tcp-or-pacer.patch) |
 | [what-the-pacer-is-for](what-the-pacer-is-for.md) | pre-copy under TCP again, judged by the main job; why the pacer stays | [a patch](experiments/precopy-under-tcp.patch) |
-| [precopy-by-loss](precopy-by-loss.md) | pre-copy under TCP, on lanes that share one window; lanes for a far path; what limits a move on 100 Gbit/s | [a patch](experiments/precopy-by-loss.patch) |
+| [precopy-by-loss](precopy-by-loss.md) | why pre-copy does not run under TCP, on lanes that share one window; lanes for a far path; what limits a move on 100 Gbit/s | [the design](experiments/steering-by-loss.patch), [its variants](experiments/precopy-by-loss.patch) |
 | [crowds-on-one-link](crowds-on-one-link.md) | a crowd's own queue, first pages on a starved link, and what helps hosts that are short of CPU | [a patch](experiments/crowds-switches.patch) |
 | [hang-after-resume](hang-after-resume.md) | an outage is no sign of a slow path, so it delays no probe | tried as switches, and not kept |
 | [storms-short-of-cpu](storms-short-of-cpu.md) | a flow with a packet or two in a queue does not yield to it; only time on small segments shows a black hole | tried, and not kept |

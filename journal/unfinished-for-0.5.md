@@ -6,7 +6,6 @@ Stack them, and build once: six uncompiled features that were stacked so had thr
 
 | patch | what it has | what it lacks, or needs first |
 | --- | --- | --- |
-| [steering-by-loss](experiments/unfinished/steering-by-loss.patch) | a transport for guests that are not split, built and measured on real machines | It must be joined with [a later fix](bugs/transport-crawl-under-a-needless-bbr.md) |
 | [wider-links](experiments/unfinished/wider-links.patch) | more pre-copies for a host's link, and rolls that keep to their racks, as in [the third table](where-the-time-goes.md) | Its first commit raised the lost time. The later ones are meant to cure that, and have not been compiled |
 | [real-local-disks](experiments/unfinished/real-local-disks.patch) | local disks for real VMs | Not compiled. It needs libnbd, and its paths and bases are not in Spin or the simulator |
 | [quicker-changes](experiments/unfinished/quicker-changes.patch) | a creation with one write; forecasts of large cells side by side | Not compiled. A controller that knows nothing of a new cell could give a name twice, so that part must not merge as it is |

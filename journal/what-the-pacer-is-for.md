@@ -88,4 +88,4 @@ Only two pairs under TCP had over 20% stolen, and none had the 60% that makes [t
 **The choice.** The pacer stays for now, and the patch is not taken as it is. The design to try next is pre-copy under TCP **on four lanes**. Four plain streams of Reno were 1.15 times as fast as the yardstick, TCP lost little to theft, and it cost no lost time.
 That design has not been run. It takes four flows' share beside tenants, which is why the patch kept to one lane, so it must be measured there too.
 
-It has since been [built, measured and kept](precopy-by-loss.md).
+It has since been [built, measured and taken out](precopy-by-loss.md), since it lengthens handovers.

@@ -12,4 +12,4 @@
 
 **Test.** `rare_loss_makes_a_link_lossy` drops one packet a second. Before the fix, lanes used BBR at 41 of its 64 looks. `OnlyLossesThatWouldSlowRenoMakeALinkLossy` pins the rule.
 
-**Cost.** None was seen. Losses beside tenants [needed a stricter rule still](../precopy-by-loss.md#beside-tenants).
+**Cost.** None was seen. A move's first loss still counts if it comes within its first 1.4 MB.
