@@ -11,6 +11,7 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -25,25 +26,29 @@ def descendants(pid):
                 yield from descendants(child)
 
 
-longest_s = float(sys.argv[1]) / 1000
-lab = subprocess.Popen(sys.argv[2:])
-turns = {}  # by process: its descriptor, when it next changes, and whether it runs
-looked_at = 0.0
-while lab.poll() is None:
-    now = time.monotonic()
-    if now > looked_at + 2:
-        looked_at = now
+def find_processes():
+    """On a thread of its own, since /proc can take a second to read."""
+    while True:
         for pid, name in descendants(lab.pid):
             if name in STALLED and pid not in turns:
                 with contextlib.suppress(ProcessLookupError):
-                    turns[pid] = os.pidfd_open(pid), now, True
-    for pid, (process, due, runs) in turns.items():
+                    turns[pid] = os.pidfd_open(pid), 0, True
+        time.sleep(3)
+
+
+longest_s = float(sys.argv[1]) / 1000
+lab = subprocess.Popen(sys.argv[2:])
+turns = {}  # by process: its descriptor, when it next changes, and whether it runs
+threading.Thread(target=find_processes, daemon=True).start()
+while lab.poll() is None:
+    now = time.monotonic()
+    for pid, (process, due, runs) in turns.copy().items():
         if now >= due:
             with contextlib.suppress(ProcessLookupError):
                 signal.pidfd_send_signal(process, signal.SIGSTOP if runs else signal.SIGCONT)
             turns[pid] = process, now + random.uniform(0, longest_s), not runs
     time.sleep(0.002)
-for process, _, _ in turns.values():
+for process, _, _ in turns.copy().values():
     with contextlib.suppress(ProcessLookupError):
         signal.pidfd_send_signal(process, signal.SIGCONT)
 sys.exit(lab.returncode)
