@@ -16,6 +16,7 @@ from small_vms import RackWithTokens, new_disk
 from tests.integration.rigs.real_vms import STORAGE
 from tests.lab import system
 from tests.lab.fleet import credentials
+from tests.lab.fleet.host import LOCAL_DIR
 from tests.lab.plan.topology import API_PORT, MAIN
 
 HERE = Path(__file__).parent
@@ -63,7 +64,8 @@ class Cloud(RackWithTokens):
 def check():
     (instances := STORAGE / "instances").mkdir(parents=True)
     system.mount("tmpfs", instances, "size=20g")  # Nova wants to see free space
-    cloud = Cloud(devices="interface:ethernet", hold=["prepare", "handover"])
+    is_local = sys.argv[1].startswith("local_")
+    cloud = Cloud(devices="interface:ethernet", hold=["prepare", "handover"], pools=is_local)
     cloud.install_hooks()
     (settings := sandbox.ROOT / "nova/etc/nova").mkdir(parents=True)
     shutil.copy(NOVA / "usr/share/nova-common/api-paste.ini", settings)
@@ -77,7 +79,8 @@ def check():
         "controllers": [f"https://{address}:{API_PORT}" for address in addresses],
         "authority": str(credentials.AUTHORITY),
         "admin": str(credentials.ADMIN_TOKEN),
-        "instances": str(instances),
+        "instances": str(LOCAL_DIR if is_local else instances),
+        "pools": {host.name: str(host.pool_dir) for host in cloud.all if is_local},
         "state": str(sandbox.ROOT / "nova"),
         "image": str(new_disk("image", IN_ITS_KERNEL)),
     }
@@ -97,9 +100,9 @@ def check():
             _, method, *arguments = line.split()
             print(json.dumps(getattr(cloud, method)(*arguments)), file=nova.stdin)
     if nova.returncode:
-        print(
-            *(cloud.ferry(each).text for each in ("status", "vms", "migrations")), file=sys.stderr
-        )
+        for command in "status", "vms", "migrations":
+            print(cloud.ferry(command).text, file=sys.stderr)
+        print(*(each.get("reason") for each in cloud.get("migrations")["items"]), file=sys.stderr)
         return f"the scene ended with {nova.returncode}"
 
 

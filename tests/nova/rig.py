@@ -9,6 +9,8 @@ import nova.monkey_patch  # it must come first
 import functools
 import json
 import os
+import re
+import shutil
 import subprocess
 import sys
 import time
@@ -26,6 +28,7 @@ from nova.tests.functional import integrated_helpers
 from ferry_nova.api import Api, Unavailable
 from ferry_nova.cloud import Nova
 from ferry_nova.conf import CONF
+from own_storage import OwnStorage
 
 LAB = json.loads(os.environ["LAB"])
 A, B = URIS = LAB["uris"]
@@ -67,6 +70,12 @@ def other_than(host):
     return B if host == A else A
 
 
+def copy_from_host(remote, folder):
+    """Stands in for the scp by which Nova fetches a config drive."""
+    host, path = remote.split(":")
+    shutil.copy(Path(LAB["pools"][host], Path(path).relative_to(LAB["instances"])), folder)
+
+
 class Instance:
     def __init__(self, api, uuid):
         self.api, self.id = api, uuid
@@ -97,8 +106,7 @@ class Instance:
 
     def migrate(self):
         there = other_than(self.host())
-        CONF.set_override("live_migration_inbound_addr", LAB["addresses"][there], "libvirt")
-        self.act("os-migrateLive", {"host": there, "block_migration": False})
+        self.act("os-migrateLive", {"host": there, "block_migration": "auto"})
         return there
 
     def last_migration(self):
@@ -128,9 +136,10 @@ class Rig(integrated_helpers._IntegratedTestBase):
         account = functools.cached_property(lambda _: self.account_of_driver())
         account.__set_name__(Nova, "_api")
         self.useFixture(fixtures.MockPatchObject(Nova, "_api", account))
+        self.storage = OwnStorage(LAB["instances"], LAB["pools"])
         for host in URIS:
             self.configure(host)
-            self.adapt(self._start_compute(host).driver)
+            self.adapt(self.storage.as_host(host, self._start_compute)(host).driver, host)
 
     def account_of_driver(self):
         """With the headers that Keystone's middleware would make of its token."""
@@ -146,16 +155,25 @@ class Rig(integrated_helpers._IntegratedTestBase):
         self.flags(token_file=LAB["tokens"][host], group="ferry")
         self.flags(holds=LAB["holds"][host], group="ferry")
 
-    def adapt(self, driver):
+    def adapt(self, driver, host):
         """For libvirt's own migrations. It can't tell that the lab's tmpfs is shared."""
+
+        def prepare(*arguments, plain=driver.pre_live_migration):
+            data = plain(*arguments)
+            data.target_connect_addr = LAB["addresses"][host]  # one nova.conf can't name both
+            return data
+
+        driver.pre_live_migration = prepare
         driver._live_migration_uri = lambda to: URIS[LAB["hosts"][to]]
         driver._live_migration_flags |= libvirt.VIR_MIGRATE_UNSAFE
+        driver._remotefs.copy_file = copy_from_host
+        self.storage.give_to(driver, host)
 
     def restart_compute(self, host):
         self.computes[host].driver.cleanup_host(host)
         self.configure(host)
         self.computes[host] = self.restart_compute_service(self.computes[host], False)
-        self.adapt(self.computes[host].driver)
+        self.adapt(self.computes[host].driver, host)
 
     def setUp(self):
         CONF.set_default("state_path", LAB["state"])
@@ -168,12 +186,12 @@ class Rig(integrated_helpers._IntegratedTestBase):
         self.vm = self.boot(A, [{"uuid": self.neutron.network_1["id"]}])
         self.check_records(A)
 
-    def new_flavor(self, mib):
-        return self._create_flavor(memory_mb=mib, vcpu=1, disk=1, ephemeral=0, swap=0)
+    def new_flavor(self, mib, swap=0):
+        return self._create_flavor(memory_mb=mib, vcpu=1, disk=1, ephemeral=0, swap=swap)
 
-    def boot(self, host, networks="none"):
+    def boot(self, host, networks="none", **more):
         request = self._build_server(image_uuid=IMAGE, flavor_id=self.flavor, networks=networks)
-        uuid = self.api.post_server({"server": request | {"host": host}})["id"]
+        uuid = self.api.post_server({"server": request | {"host": host} | more})["id"]
         self.instances.append(Instance(self.api, uuid))
         return self.instances[-1]
 
@@ -234,4 +252,5 @@ class Rig(integrated_helpers._IntegratedTestBase):
 
     def warnings(self):
         lines = self.stdlog.logger.output.splitlines()
-        return [line[:300] for line in lines if " ERROR " in line or " WARNING " in line][-40:]
+        is_news = lambda line: not re.search(" (DEBUG|INFO) |Using RPCClient", line)
+        return [line[:300] for line in lines if is_news(line)][-80:]

@@ -4,6 +4,7 @@ from rig import FERRY, LAB, OUT, URIS, A, B, Rig, lab, other_than, until, virsh 
 
 import functools
 import os
+import subprocess
 import sys
 import traceback
 from pathlib import Path
@@ -160,6 +161,56 @@ class Scenes(Rig):
         until(lambda: not self.is_carrying() and not any(map(is_disabled, URIS)), "Nova's part")
         for vm in self.instances:
             self.check_records(vm=vm)
+
+    def on_its_disk(self, command):
+        """Reads or writes through the VM's own QEMU."""
+        words = "qemu-monitor-command", self.vm.name, "--hmp"
+        device = "/machine/peripheral/virtio-disk0/virtio-backend"
+        self.assertEqual("", virsh(self.vm.host(), *words, f'qemu-io -d {device} "{command}"').strip())
+
+    def local_disks(self):
+        """Each write is there after each move, and only the instance's host has a disk at its path."""
+        self.vm = self.boot(A, config_drive=True)
+        disks = {host: Path(pool, self.vm.id, "disk") for host, pool in LAB["pools"].items()}
+        written = []
+
+        def write():
+            written.append(len(written) + 1)
+            self.on_its_disk(f"write -q -P {written[-1]} {written[-1]}M 64k")
+            self.on_its_disk("flush")
+
+        def check(host):
+            self.check_records(host)
+            until(lambda: not disks[other_than(host)].exists(), "the other copy to go")
+            reads = [f"-cread -q -P {n} {n}M 64k" for n in written]
+            self.storage.as_host(host, subprocess.check_call)(
+                ["qemu-io", "-rU", *reads, Path(LAB["instances"], self.vm.id, "disk")]
+            )
+
+        self.check_records(A)
+        write()
+        reached = self.at_step("offer", disks[B].touch)  # so Ferry aborts, and Nova rolls back
+        self.vm.migrate()
+        until(lambda: reached, "the offer")
+        check(A)
+        self.assertEqual("failed", self.vm.last_migration()["status"])
+        for there in B, A:
+            write()
+            self.move()
+            check(there)
+        self.hard_reboot()
+        check(A)
+        self.api.delete_server(self.vm.id)
+        self.await_deletion(self.vm)
+
+    def local_roll_through_a_cut(self):
+        """libvirt carries the instance with a swap disk, whose base differs on each host."""
+        plain, self.flavor = self.flavor, self.new_flavor(64, swap=16)
+        with_swap, self.flavor = self.boot(A), plain
+        self.check_records(A, with_swap)
+        self.roll_through_a_cut()
+        self.assertTrue(with_swap.guest()["foreign_qemu"])
+        self.assertFalse(self.vm.guest().get("foreign_qemu"))
 
     def leaving(self):
         """Nova's own migration takes a released VM out of the QEMU that Ferry has started."""

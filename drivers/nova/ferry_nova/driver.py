@@ -14,7 +14,7 @@ from nova import context as contexts
 from nova import exception, objects, utils
 from nova.compute import power_state
 from nova.objects import base
-from nova.virt.libvirt import driver, guest, migration
+from nova.virt.libvirt import driver, guest, imagebackend, migration
 from nova.virt.libvirt import utils as libvirt_utils
 from oslo_log import log
 
@@ -150,7 +150,7 @@ class FerryDriver(driver.LibvirtDriver):
         if not (disk_info and data.block_migration) or data.is_shared_instance_path:
             return data
         vm = self._ferry.guest_of(instance.name, instance.uuid)
-        if _is_ferrys(vm) and not _obstacle_to(vm, data):
+        if _is_ferrys(vm) and not self._obstacle_to(instance, vm, data):
             folder = Path(libvirt_utils.get_instance_path_at_destination(instance, data))
             for disk in json.loads(disk_info):
                 (folder / Path(disk["path"]).name).unlink(missing_ok=True)
@@ -194,7 +194,7 @@ class FerryDriver(driver.LibvirtDriver):
         vm = self._ferry.guest_of(instance.name, instance.uuid)
         if not _is_ferrys(vm):
             return None
-        obstacle = _obstacle_to(vm, data)
+        obstacle = self._obstacle_to(instance, vm, data)
         if obstacle and vm.get("foreign_qemu"):
             LOG.info("libvirt will migrate it, since %s", obstacle, instance=instance)
             return None
@@ -203,6 +203,16 @@ class FerryDriver(driver.LibvirtDriver):
         if LABEL not in vm.get("labels", []):
             self._ferry.call("POST", f"vms/{vm['uid']}/labels", {"set": [LABEL]})
         return vm
+
+    def _obstacle_to(self, instance: Any, vm: Json, data: Any) -> str:
+        if vm.get("unmovable") or not data.block_migration:
+            return str(vm.get("unmovable", ""))
+        if not vm.get("pool"):
+            return "its disks are not shared, and are in none of its agent's pools"
+        has_scratch_disk = instance.flavor.swap or instance.flavor.ephemeral_gb
+        if has_scratch_disk and self.image_backend.backend() is imagebackend.Qcow2:
+            return "each host formats a base of its own for a swap or ephemeral disk"
+        return ""
 
     def _carrier(self, context: Any, instance: Any, data: Any, note: Note) -> Carrier:
         fit = functools.partial(self._fit_to_destination, instance, data)
@@ -393,12 +403,6 @@ class _Progress:
 
 def _is_ferrys(vm: Json | None) -> TypeGuard[Json]:
     return vm is not None and vm["state"] not in ("shut_down", "failed")
-
-
-def _obstacle_to(vm: Json, data: Any) -> str:
-    if data.block_migration and not vm.get("pool") and not vm.get("unmovable"):
-        return "its disks are not shared, and are in none of its agent's pools"
-    return str(vm.get("unmovable", ""))
 
 
 def _within(seconds: float, is_so: Callable[[], bool]) -> bool:
