@@ -3,6 +3,7 @@
 set -e
 cd "$(dirname "$0")/../.."
 mkdir -p build/nova/archives/partial
+apt-get -qq update
 apt-get -qq -o Dir::Cache::Archives="$PWD/build/nova/archives" install --download-only -y --no-install-recommends \
   python3-nova python3-placement python3-libvirt python3-oslotest python3-fixtures python3-testtools python3-wsgi-intercept \
   python3-ddt python3-requests-mock python3-testscenarios python3-testresources genisoimage

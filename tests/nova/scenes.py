@@ -166,7 +166,9 @@ class Scenes(Rig):
         """Reads or writes through the VM's own QEMU."""
         words = "qemu-monitor-command", self.vm.name, "--hmp"
         device = "/machine/peripheral/virtio-disk0/virtio-backend"
-        self.assertEqual("", virsh(self.vm.host(), *words, f'qemu-io -d {device} "{command}"').strip())
+        self.assertEqual(
+            "", virsh(self.vm.host(), *words, f'qemu-io -d {device} "{command}"').strip()
+        )
 
     def local_disks(self):
         """Each write is there after each move, and only the instance's host has a disk at its path."""
