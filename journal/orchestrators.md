@@ -34,7 +34,20 @@ That and the manager's other private methods tie the package to one release of N
 | A refused resume raised an ordinary error. | The instance went to ERROR. | It stays suspended. |
 | The end of a rescue used the XML that Nova had kept. | That names `ferry-emulator`, which refuses a start that nobody awaits. | The driver takes that out. |
 
-**Why CI does not run it.** Each of the ten scenes has passed, one to three times, in 58 to 252 s on a machine with a load above 200. That shows neither that they are steady nor that they fit into five minutes.
+**What the suite runs.** At first it ran no scene, since each had passed only one to three times. Four then passed ten times of ten, at a load of 100 to 310, and they run side by side in the stage `parallel`.
+The slowest of those runs took 239 s, and the roll takes about 55 s at a load of 60. The other eight are left to `./dev nova`, for the suite's time.
+
+## Local disks
+Both compute services are one process, and each must see its own host's files at one path. So the rig [changes the thread's mount namespace](../tests/nova/own_storage.py) whenever another host's driver runs.
+
+The first run showed that an instance with a swap disk could not move. Nova formats that disk's base on each host, so the two differ, and Ferry rightly refuses to put an overlay on another base.
+libvirt copies only the overlay, and does not look.
+
+| way out | verdict |
+| --- | --- |
+| Take the destination's base as it is | It would change what the guest reads, such as a file system's UUID. |
+| Pull the base into the overlay before the move | Exact, but it rewrites a tenant's disk chain behind Nova's back. Not tried. |
+| Leave such an instance to libvirt | Chosen. It moves as it did without Ferry, and a roll with one ended by itself. Its copy does not resume after a cut. |
 
 ## A token for one host
 The leader judges it, as part of the command, since a guest may move between a controller's look and the command. It can read all that a viewer can.
