@@ -80,6 +80,23 @@ TEST(Forecast, AgreesWithArithmeticOnTwoHosts) {
   EXPECT_NEAR(forecast.split_guest_hours() * 3600, 100, 0.1);
 }
 
+TEST(Forecast, CountsARealVmsLocalDisksAndTheRoomThatTheyNeed) {
+  const auto with_room = [](int free_mib) {
+    return predict_text(fmt::format(R"(
+        hosts {{ id: "a" memory_mib: 10000 pools {{ name: "local" }} }}
+        hosts {{ id: "b" memory_mib: 10000 pools {{ name: "local" free_mib: {} }} }}
+        vms {{ id: "vm" host: "a" memory_mib: 9537 disk_mib: 95370 machine {{}} }} canary_hosts: 0
+        host_link_mbit: 800 link_efficiency: 1 prepare_s_per_gib: 0 patch_s: 1000 mode: postcopy)",
+                                    free_mib))
+        .value();
+  };
+  const Forecast forecast = with_room(100'000);
+  EXPECT_TRUE(forecast.fits());
+  EXPECT_NEAR(forecast.hours().mean() * 3600, 3100, 2);
+  EXPECT_NEAR(forecast.split_guest_hours() * 3600, 100, 0.1);
+  EXPECT_FALSE(with_room(90'000).fits());
+}
+
 TEST(Forecast, SaysHowManySparesAFullFleetNeeds) {
   const std::string fleet = R"(
       sketch { racks_per_cell: 2 hosts_per_rack: 4 host_memory_mib: 2048
