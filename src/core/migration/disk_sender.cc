@@ -182,6 +182,10 @@ DiskSender::Work DiskSender::poll(const Conditions& conditions, Time now) {
       begin_round(now);
     }
   }
+  if (round_ && round_->awaits_list) {
+    round_->began_at = now;
+    round_->awaits_list = round_->listed_to == round_->sent_to;
+  }
   if (failure_.empty()) {
     serve_fetches();
     ask_for_list();
@@ -221,6 +225,7 @@ void DiskSender::begin_round(Time now) {
                  .sent_to = next_->from(),
                  .listed_to = next_->from(),
                  .began_at = now,
+                 .awaits_list = conditions_.lists_as_it_stops,
                  .is_hindered = next_->from() > 0};
   next_.reset();
   work_.round_to_announce = round_->number;

@@ -33,6 +33,9 @@ class DiskSender {
     bool is_hindered = false;  // by other traffic, so that a long round says nothing of the guest
     Duration longest_short_round{};
     Duration rest = 20ms;  // between short rounds, each of which costs the destination a sync
+    // The guest finds its last writes within its Stop, as a real VM does. The time that it takes
+    // to list a round then says nothing of how long the last one will take.
+    bool lists_as_it_stops = false;
     bool may_slow_writes = false;
   };
   struct Work {
@@ -74,6 +77,7 @@ class DiskSender {
     uint64_t sent_to = 0;
     uint64_t listed_to = 0;
     Time began_at;
+    bool awaits_list = false;  // and is timed only from then on
     bool is_hindered = false;
     bool is_last = false;
     uint64_t data_blocks = 0;

@@ -52,6 +52,7 @@ class RealDisks : public ::testing::Test {
     if (job.kind == Kind::kLimit) limits.push_back(job.bytes_per_s);
     if (job.kind == Kind::kList) {
       if (job.at.round() == 0) skipped.assign(job.at.bases().begin(), job.at.bases().end());
+      now += time_to_list;
       const bool is_slowed = !limits.empty();
       job.data = {{0, is_slowed ? 1 : written_blocks}};
       job.to = kBlocks;
@@ -70,6 +71,7 @@ class RealDisks : public ::testing::Test {
   Time now{1000s};
 
   uint64_t written_blocks = 1;  // in each round
+  Duration time_to_list{};
   bool holds_digest = false;
   bool base_differs = false;
   std::vector<std::string> skipped;
@@ -118,7 +120,17 @@ TEST_F(RealDisks, AreNotCopiedForEverForAGuestThatNeverStarts) {
   EXPECT_EQ(sender.failure().cause, wire::START_SLOW);
 }
 
+TEST_F(RealDisks, ConvergeThoughQemuIsSlowToListEachRound) {
+  conditions.lists_as_it_stops = true;
+  written_blocks = 100;
+  time_to_list = 1s;
+  run_for(20s);
+  EXPECT_TRUE(sender.has_converged());
+  EXPECT_TRUE(sender.failure().empty());
+}
+
 TEST_F(RealDisks, SlowNoGuestUnlessItsOwnerAllowsIt) {
+  conditions.lists_as_it_stops = true;
   written_blocks = 1000;
   run_for(2s);
   EXPECT_EQ(sender.failure().cause, wire::GUEST_UNMOVABLE);

@@ -40,7 +40,10 @@ void Source::copy_disks(Time now) {
                                     .is_hindered = is_congested(now) || sends_pages,
                                     .longest_short_round = patience().proof_limit(now) * 3 / 5,
                                     .may_slow_writes = spec().may_slow_writes()};
-  if (spec().has_disks()) conditions.rest = kRestOfARealVm;
+  if (spec().has_disks()) {
+    conditions.rest = kRestOfARealVm;
+    conditions.lists_as_it_stops = true;
+  }
   DiskSender::Work work = disks_->poll(conditions, now);
   for (DiskJob& job : work.jobs) emit(std::move(job));
   if (work.round_to_announce) {
