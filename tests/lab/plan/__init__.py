@@ -16,7 +16,7 @@ class Plan:
         self.topology = Topology(self.scenario.fleet)
         self.guests = placement.place(self.scenario, self.topology)
         self.to_move = placement.to_move(self.scenario, self.topology, self.guests)
-        self.job_hosts = self.topology.expand(self.scenario.job.hosts)
+        self.job_hosts = placement.hosts_to_empty(self.scenario, self.topology, self.guests)
         self.memory_mib = placement.memory_needed_mib(self.scenario, self.topology, self.guests)
 
     @classmethod

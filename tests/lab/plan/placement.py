@@ -8,6 +8,7 @@ from tests.lab.errors import LabError
 from tests.lab.plan.scenario import Group
 
 MIB = 1 << 20
+PINNED_LABEL = "moves=never"
 # What a process takes beside guest memory, with some slack.
 _GUEST_MIB, _AGENT_MIB, _CONTROLLER_AND_STORE_MIB = 4, 24, 500
 _QEMU_MIB = 160  # with its translated code, and its client
@@ -60,6 +61,7 @@ class Guest:
             | ({} if self.is_linux else {"workload": self.workload})
             | ({"anti_affinity": group.anti_affinity} if group.anti_affinity else {})
             | ({"disk_mib": group.disk_mib} if group.disk_mib else {})
+            | ({"labels": [PINNED_LABEL]} if group.never_move else {})
         )
 
     def successor(self, name, seed):
@@ -114,9 +116,15 @@ def _require_room_after(scenario, topology, guests):
         raise LabError("the guests don't fit on the hosts that the job leaves them")
 
 
+def hosts_to_empty(scenario, topology, guests):
+    """The job's hosts, less those that it is to skip."""
+    skipped = {guest.host for guest in guests.values() if guest.group.never_move}
+    return [host for host in topology.expand(scenario.job.hosts) if host not in skipped]
+
+
 def to_move(scenario, topology, guests):
-    """The guests that are on the job's hosts at its start."""
-    hosts = set(topology.expand(scenario.job.hosts))
+    """The guests that are on those hosts at the job's start."""
+    hosts = set(hosts_to_empty(scenario, topology, guests))
     return {name: guest for name, guest in guests.items() if guest.host in hosts}
 
 

@@ -132,6 +132,7 @@ class Group:
     anti_affinity: str | None = key(text, None)
     huge_pages: bool = key(flag, True)
     disk_mib: int = key(whole(), 0)
+    never_move: bool = key(flag, False)
     accessed_bits: str = key(one_of("page", "huge", "none"), "page")
     workload: Workload = key(record(Workload), Workload())
 

@@ -5,12 +5,14 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from tests.lab import sandbox
 from tests.lab.background import BackgroundWork
 from tests.lab.fleet import credentials
 from tests.lab.fleet.bmc import Bmc
 from tests.lab.fleet.deployment import Deployment
 from tests.lab.network.cross_traffic import CrossTraffic
 from tests.lab.linux.tenants import count_data_bytes
+from tests.lab.plan.placement import PINNED_LABEL
 from tests.lab.run import cores, director
 from tests.lab.run.kernel_view import KernelView
 from tests.lab.run.mappings import HugeMappings
@@ -36,10 +38,26 @@ class BaseRunner:
         )
         for controller in self._fleet.controllers.values():
             controller.whole_handover = plan.scenario.job.whole_handover
+        self._has_pinned = any(group.never_move for group in plan.scenario.guests)
+        if self._has_pinned:
+            self._forbid_moves()
         self.records = self._fleet.records
         self._background = BackgroundWork()
         self._observer = Observer(self._fleet, narrator.say)
         self._bmc = Bmc(self._fleet, self._background, plan.scenario.job.patch_s, narrator.say)
+
+    def _forbid_moves(self):
+        policy = {"name": "pinned", "selector": PINNED_LABEL, "never_move": True}
+        rules = sandbox.ROOT / "rules.json"
+        rules.write_text(json.dumps({"policies": [policy | {"if_unmovable": "skip_host"}]}))
+        for controller in self._fleet.controllers.values():
+            controller.flags["rules-file"] = str(rules)
+
+    def _show_blockers(self):
+        for host in self._fleet.api.insist("GET", "/v1/readiness", None)["items"]:
+            for finding in host["readiness"].get("findings", []):
+                if finding["blocks"]:
+                    self._narrator.say(f"{finding.get('vm')} blocks {host['id']}")
 
     def _set_up(self, remember_disks):
         self.records.folder.joinpath("scenario.json").write_text(json.dumps(self._plan.document))
@@ -54,6 +72,8 @@ class BaseRunner:
         fleet.create(plan.guests)
         self._measure_real_vms()
         self._show_virsh()
+        if self._has_pinned:
+            self._show_blockers()
         if remember_disks:
             for machine in fleet.machines.values():
                 machine.remember_disk()
