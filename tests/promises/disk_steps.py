@@ -84,7 +84,9 @@ class Trials:
 
         def is_ready():
             if is_enrolled and "state" not in self.vm():
-                self.fleet.call("POST", "/v1/enrolments", {"hosts": host.name, "domains": self.name})
+                self.fleet.call(
+                    "POST", "/v1/enrolments", {"hosts": host.name, "domains": self.name}
+                )
             return self.vm().get("state") == "running" and self.vm().get("pool")
 
         until(is_ready, "its disks to be known", 120, 0.5)

@@ -1132,7 +1132,9 @@ class Recorder:
                     "last_seen"
                 ] = before
                 if "disks" in self.extras and not self.processes[pid].get("copy"):
-                    self.processes[pid]["copy"] = disk_watch.copy_of(pid, self.fleet.hosts[facts["host"]])
+                    self.processes[pid]["copy"] = disk_watch.copy_of(
+                        pid, self.fleet.hosts[facts["host"]]
+                    )
                 alive.add(pid)
             for pid, process in list(self.processes.items()):
                 if pid not in alive and process["gone"] is None:
@@ -1963,7 +1965,9 @@ class Recorder:
                 self.spawn(self.keep_linux, bring) for _ in range(2 * (extra in self.extras))
             ]
         if "local_files" in self.extras:
-            clients += [self.spawn(self.keep_linux, b) for b in (self.create_linux, self.enrol_linux)]
+            clients += [
+                self.spawn(self.keep_linux, b) for b in (self.create_linux, self.enrol_linux)
+            ]
         end = time.time() + minutes * 60
         while time.time() < end:
             self.storm(min(STORM_S, max(5, end - time.time())))

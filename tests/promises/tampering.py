@@ -611,7 +611,10 @@ lie(disks.a_real_vms_confirmed_writes_are_kept)(
 )
 lie(disks.only_a_true_file_is_at_its_path)(
     lambda h: (
-        (c, {"has_path": True}) for e in h.entries["files"] for c in e["copies"] if not c["has_path"]
+        (c, {"has_path": True})
+        for e in h.entries["files"]
+        for c in e["copies"]
+        if not c["has_path"]
     )
 )
 lie(246)(lambda h: ((b, {"digest": "other"}) for b in h.entries["last_base"] if b["digest"]))

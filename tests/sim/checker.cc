@@ -199,7 +199,9 @@ void Checker::on_ledger_broken(const std::string& name) {
 }
 
 bool Checker::has_outrun_its_links(const std::string& vm) const {
-  const auto is_recent = [&](const auto& move) { return stage_.scheduler.now() - move.second < 10min; };
+  const auto is_recent = [&](const auto& move) {
+    return stage_.scheduler.now() - move.second < 10min;
+  };
   return knows(vm) && vms_.at(vm).outran_at.size() >= 2 &&
          std::ranges::any_of(vms_.at(vm).outran_at, is_recent);
 }

@@ -71,8 +71,8 @@ bool DiskCopies::needs_no_mark(const Mark& mark) const {
   return move ? move->spec().id() != mark.arrived_by() : !guest->is_handed_over();
 }
 
-// A QEMU that is given its VM back opens the files again. That can't happen once its source has heard
-// of the start, and a split guest may be lost long after that.
+// A QEMU that is given its VM back opens the files again. That can't happen once its source has
+// heard of the start, and a split guest may be lost long after that.
 bool DiskCopies::may_need_paths(const Mark& mark) const {
   const Guest* user = user_of(mark);
   return user && !(user->outbound() && user->outbound()->report().state() == wire::TRANSFERRING);
