@@ -597,7 +597,7 @@ BUGS = [
     Bug(
         "doubtful-files-exposed",
         "a real VM's files keep their paths while they are in doubt",
-        [host("disk_copies.cc", "!mark.is_withdrawn() && !may_need_paths(mark)", "false")],
+        [host("disk_copies.cc", "has_paths && !may_need_paths(mark)", "false")],
         unit_test="host_test:LocalFiles.InDoubtAreWithdrawnAndKeepTheirHostUnsafe",
     ),
     Bug(

@@ -150,8 +150,8 @@ class Trials:
         """(a host, a file, whether it has the path, its mark), once no agent has work left."""
         hosts = self.fleet.hosts.values()
         now = lambda: [(host, *copy) for host in hosts for copy in self.copies_on(host)]
-        unsettled = lambda mark, has_path: mark == "ARRIVING" or (mark == "LEAVING" and has_path)
-        within(20, lambda: not any(unsettled(mark, has_path) for _, _, has_path, mark in now()))
+        is_exposed = lambda has_path, mark: has_path and mark in ("ARRIVING", "LEAVING")
+        within(20, lambda: not any(is_exposed(*copy[2:]) for copy in now()))
         time.sleep(3)  # for the leader's word
         return [copy for copy in now() if copy[2] or copy[3] != "SET_ASIDE"]
 

@@ -495,6 +495,13 @@ BUGS += [
             2,
         ),
         (
+            "a file stays at its path while its refused guest is kept",
+            "dst.guest == REFUSED && !dst.is_withdrawn ->",
+            "false ->",
+            "hides_stale_files",
+            1,
+        ),
+        (
             "a file loses its path at the commit",
             "(!src_has_user || has_heard)",
             "src.guest != RUNS",

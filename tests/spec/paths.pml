@@ -51,7 +51,10 @@ inline move_step() {
   :: (src.guest == COMMITTED || src.guest == ENDED) && has_proof ->
      src.guest = GONE; known = SET_ASIDE
   :: dst.guest == REFUSED && dst.mark == CURRENT -> dst.mark = ARRIVING
-  :: dst.guest == REFUSED && dst.mark == ARRIVING -> dst.guest = GONE; was_refused = true
+  /* A refused guest whose source has died is kept until it is deleted. */
+  :: dst.guest == REFUSED && dst.mark == ARRIVING && (src.guest != GONE || is_deleted) ->
+     dst.guest = GONE; was_refused = true
+  :: dst.guest == WAITS && src.guest == GONE -> dst.guest = GONE; was_refused = true
   :: src.guest == COMMITTED && was_refused -> src.guest = RUNS; dst.is_stale = true;
      check(shows_the_true_file, src.has_path)
   :: src.guest == ENDED && was_refused -> src.guest = GONE; known = CURRENT
@@ -82,6 +85,8 @@ inline agent_step() {
      :: else -> skip
      fi;
      unmark(src)
+  :: is_idle(dst) && dst.mark == ARRIVING && dst.guest == REFUSED && !dst.is_withdrawn ->
+     withdraw(dst, ARRIVING)
   :: is_idle(dst) && dst.mark == ARRIVING && dst.guest == GONE -> withdraw(dst, SET_ASIDE)
   :: dst.mark == CURRENT && (dst.guest == RUNS || (dst.guest == GONE && is_deleted)) -> unmark(dst)
   /* The grace period may be over at once. */
@@ -111,7 +116,7 @@ inline fault_step() {
   :: fault(dst.guest == WAITS || dst.guest == LOADS) -> dst.guest = REFUSED
   :: fault(src.guest == COMMITTED) -> src.guest = ENDED
   :: fault(src.guest == GONE) -> src.guest = LAUNCHED
-  :: fault(src.guest == GONE && dst.guest == GONE) -> is_deleted = true
+  :: fault(src.guest == GONE && (dst.guest == GONE || dst.guest == REFUSED)) -> is_deleted = true
   fi
 }
 

@@ -71,9 +71,15 @@ bool DiskCopies::needs_no_mark(const Mark& mark) const {
   return move ? move->spec().id() != mark.arrived_by() : !guest->is_handed_over();
 }
 
-// A QEMU that is given its VM back opens the files again. That can't happen once its source has
-// heard of the start, and a split guest may be lost long after that.
+// For a copy whose mark is to stay as it is. A lost guest may be kept for days on either host.
 bool DiskCopies::may_need_paths(const Mark& mark) const {
+  if (mark.state() == Mark::ARRIVING) {
+    const Guest* guest = guest_of(mark);
+    return guest->stage() == Guest::Stage::kFound ||
+           guest->inbound_record().phase != migration::DestinationPhase::kRefused;
+  }
+  if (mark.state() != Mark::LEAVING) return true;
+  // A QEMU that is given its VM back opens the files again. None is once its VM has started.
   const Guest* user = user_of(mark);
   return user && !(user->outbound() && user->outbound()->report().state() == wire::TRANSFERRING);
 }
@@ -91,9 +97,10 @@ void DiskCopies::tick() {
   for (const Mark& mark : view.marks) {
     const Mark::State due = due_state(mark);
     // Promise 6: anybody could start a VM from files that are at their paths.
-    const bool is_exposed = due == Mark::LEAVING && wire::has_files(mark.disks()) &&
-                            !mark.is_withdrawn() && !may_need_paths(mark);
-    if (due != mark.state() || is_exposed) machine_.replace_mark(mark, due);
+    const bool has_paths = wire::has_files(mark.disks()) && !mark.is_withdrawn();
+    if (due != mark.state() || (has_paths && !may_need_paths(mark))) {
+      machine_.replace_mark(mark, due);
+    }
   }
   if (!view.has_looked) return;
   std::erase_if(after_move_, [&](const auto& known) {

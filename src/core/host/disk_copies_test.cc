@@ -115,6 +115,19 @@ TEST_F(LocalFiles, AreWithdrawnOnceTheirHandedOverProcessHasEnded) {
   EXPECT_TRUE(mark.is_withdrawn());
 }
 
+// Its guest is kept for as long as its source may need to hear of the refusal.
+TEST_F(LocalFiles, ThatWereArrivingAreWithdrawnOnceTheirGuestIsRefused) {
+  mark.set_is_sources(false);
+  mark.set_generation(2);
+  mark.set_state(Mark::ARRIVING);
+  host->obey(move("m", wire::DESTINATION));
+  EXPECT_EQ(state_after_a_tick(), Mark::ARRIVING);
+  EXPECT_FALSE(mark.is_withdrawn());
+  newest->inbound_block.phase = migration::DestinationPhase::kRefused;
+  EXPECT_EQ(state_after_a_tick(), Mark::ARRIVING);
+  EXPECT_TRUE(mark.is_withdrawn());
+}
+
 // As a store that was restored from a backup may order.
 TEST_F(LocalFiles, StayInDoubtThoughTheirGuestIsOrderedAgain) {
   wire::Orders orders;

@@ -210,6 +210,15 @@ TEST_F(ARealVmsFiles, GetNoPathOnceTheirCopyIsSetAside) {
   EXPECT_EQ(destination.text_of("vm/raw"), "(none)");
 }
 
+TEST_F(ARealVmsFiles, GetNoPathAgainOnceTheirGuestIsRefused) {
+  ASSERT_EQ(error_of(copy_round_0()), "");
+  ASSERT_EQ(error_of(publish()), "");
+  ASSERT_TRUE(destination.become(Mark::ARRIVING));
+  EXPECT_THAT(error_of(publish()), HasSubstr("gone"));
+  EXPECT_EQ(destination.text_of("vm/raw"), "(none)");
+  EXPECT_EQ(destination.text_of("vm@2@m/disk0"), raw);
+}
+
 TEST_F(ARealVmsFiles, LoseTheirPathsWhenTheyAreStaleButTheirBaseStays) {
   leave();
   EXPECT_THAT(error_of(check_not_stale(source.pool, source.pool / "vm/raw")), HasSubstr("stale"));

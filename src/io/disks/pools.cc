@@ -375,7 +375,8 @@ Result<> Pools::publish(const Mark& mark) {
   if (!pool) return fail(pool.error());
   const Marks marks = marks_in(*pool);
   const auto found = marks.find(*pool / name_of(mark));
-  if (found == marks.end() || found->second.state() != Mark::ARRIVING) {
+  if (found == marks.end() || found->second.state() != Mark::ARRIVING ||
+      found->second.is_withdrawn()) {
     return fail("its copy of the disks is gone");
   }
   return NamedCopy({*pool, found->first, device_folders_}, mark).publish();
