@@ -23,6 +23,7 @@ Copy src, dst;
 byte faults_left = FAULTS;
 mtype known;    /* the source's agent: what its copy is to become */
 bool has_heard; /* of the start */
+bool has_given_up; /* since the destination was called dead, rightly or not */
 bool has_proof; /* the leader */
 bool was_refused;
 bool is_deleted;
@@ -56,7 +57,7 @@ inline move_step() {
      dst.guest = GONE; was_refused = true
   :: dst.guest == WAITS && src.guest == GONE -> dst.guest = GONE; was_refused = true
   :: src.guest == COMMITTED && was_refused -> src.guest = RUNS; dst.is_stale = true;
-     check(shows_the_true_file, src.has_path)
+     check(shows_the_true_file, src.has_path || has_given_up)
   :: src.guest == ENDED && was_refused -> src.guest = GONE; known = CURRENT
   :: (dst.guest == WAITS || dst.guest == LOADS) && (src.guest == GONE || src.guest == LAUNCHED) ->
      dst.guest = REFUSED
@@ -69,7 +70,8 @@ inline agent_step() {
   if
   :: !is_idle(src) -> note(src)
   :: !is_idle(dst) -> note(dst)
-  :: is_idle(src) && src.mark == LEAVING && (!src_has_user || has_heard) && !src.is_withdrawn ->
+  :: is_idle(src) && src.mark == LEAVING && !src.is_withdrawn &&
+     (!src_has_user || has_heard || (has_given_up && src.guest == COMMITTED)) ->
      withdraw(src, LEAVING)
   :: is_idle(src) && src.mark == LEAVING && !src_has_user && known == SET_ASIDE ->
      withdraw(src, SET_ASIDE)
@@ -81,7 +83,7 @@ inline agent_step() {
   :: is_idle(src) && (src.mark == CURRENT || src.mark == LEAVING) && src_has_user &&
      src.guest != COMMITTED && dst.guest == GONE ->
      if
-     :: src.is_withdrawn -> give_path(src)
+     :: src.mark == LEAVING -> give_path(src)
      :: else -> skip
      fi;
      unmark(src)
@@ -98,6 +100,7 @@ inline agent_step() {
 /* A destination with no mark may have had the guest, so only its own refusal shows otherwise. */
 inline leader_step() {
   if
+  :: src.guest == COMMITTED && dst.guest == GONE && !has_given_up -> has_given_up = true
   :: src.mark == LEAVING && src.guest == GONE && known == 0 && has_proof -> known = SET_ASIDE
   :: src.mark == LEAVING && src.guest == GONE && known == 0 && was_refused &&
      dst.mark != CURRENT && dst.mark != ARRIVING -> known = CURRENT
@@ -115,6 +118,7 @@ inline fault_step() {
   :: fault(true) -> dst.next = 0
   :: fault(dst.guest == WAITS || dst.guest == LOADS) -> dst.guest = REFUSED
   :: fault(src.guest == COMMITTED) -> src.guest = ENDED
+  :: fault(src.guest == COMMITTED) -> has_given_up = true
   :: fault(src.guest == GONE) -> src.guest = LAUNCHED
   :: fault(src.guest == GONE && (dst.guest == GONE || dst.guest == REFUSED)) -> is_deleted = true
   fi
@@ -138,9 +142,7 @@ active proctype move() {
        :: leader_step()
        :: fault_step()
        :: timeout ->
-          /* A frozen QEMU keeps its file, for as long as it may be given its VM back. */
-          check(hides_stale_files,
-                !is_exposed(dst) && (!is_exposed(src) || (src.guest == COMMITTED && !has_heard)));
+          check(hides_stale_files, !is_exposed(dst) && !is_exposed(src));
           check(shows_the_true_file,
                 src.has_path || dst.has_path || src.mark == LEAVING || src.mark == KEPT);
           break

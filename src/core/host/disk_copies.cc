@@ -42,7 +42,7 @@ wire::DiskMark::State DiskCopies::due_state(const Mark& mark) const {
   }
   if (const Guest* user = user_of(mark)) {
     // Its records outlast an agent, and show that it was given back or never left.
-    const bool has_stayed = !user->outbound() && !user->is_handed_over();
+    const bool has_stayed = (!user->outbound() || mark.is_withdrawn()) && !user->is_handed_over();
     return has_stayed ? Mark::CURRENT : mark.state();
   }
   const auto order = ordered_.find(key_of(mark));
@@ -79,9 +79,11 @@ bool DiskCopies::may_need_paths(const Mark& mark) const {
            guest->inbound_record().phase != migration::DestinationPhase::kRefused;
   }
   if (mark.state() != Mark::LEAVING) return true;
-  // A QEMU that is given its VM back opens the files again. None is once its VM has started.
+  // A QEMU that is given its VM back opens the files again. None is once its VM has started. One
+  // whose destination was wrongly called dead may be, and then waits a tick for its paths.
   const Guest* user = user_of(mark);
-  return user && !(user->outbound() && user->outbound()->report().state() == wire::TRANSFERRING);
+  return user && user->stage() != Guest::Stage::kKept &&
+         !(user->outbound() && user->outbound()->report().state() == wire::TRANSFERRING);
 }
 
 // To delete a real VM has never deleted its files, and its owner may be about to start it anew.

@@ -115,6 +115,18 @@ TEST_F(LocalFiles, AreWithdrawnOnceTheirHandedOverProcessHasEnded) {
   EXPECT_TRUE(mark.is_withdrawn());
 }
 
+TEST_F(LocalFiles, AreWithdrawnWhileTheirDestinationIsCalledDeadAndComeBackIfItRefuses) {
+  commit();
+  newest->outbound_block.phase = migration::SourcePhase::kKept;
+  end_source(wire::Outcome::LOST);
+  EXPECT_EQ(state_after_a_tick(), Mark::LEAVING);
+  EXPECT_TRUE(mark.is_withdrawn());
+  newest->enter(Guest::Stage::kAttached);
+  newest->outbound_block.phase = migration::SourcePhase::kAborted;
+  newest->begin_outbound();
+  EXPECT_EQ(state_after_a_tick(), Mark::CURRENT);
+}
+
 // Its guest is kept for as long as its source may need to hear of the refusal.
 TEST_F(LocalFiles, ThatWereArrivingAreWithdrawnOnceTheirGuestIsRefused) {
   mark.set_is_sources(false);

@@ -251,6 +251,13 @@ TEST_F(ARealVmsFiles, ComeBackThoughTheirAgentDiedBeforeItNotedTheirWithdrawal) 
   EXPECT_EQ(source.text_of("vm/raw"), raw);
 }
 
+TEST_F(ARealVmsFiles, KeepANameThoughTheirMarkGoesAfterAnUnnotedWithdrawal) {
+  leave();
+  ASSERT_TRUE(copy_on(source).withdraw());
+  ASSERT_TRUE(source.become(Mark::UNMARKED));
+  EXPECT_EQ(source.text_of("vm/raw"), raw);
+}
+
 TEST_F(ARealVmsFiles, KeepTheirPathsWhileAQemuWritesOne) {
   leave();
   const Fd qemus = open_as_qemu(source.pool / "vm/top");

@@ -469,8 +469,8 @@ Result<> Pools::set_mark(const Mark& next) {
 Result<> Pools::move_files(const Mark& old, Mark::State state) const {
   const Result<NamedCopy> copy = named_copy(old);
   if (!copy) return fail(copy.error());
-  if (state == Mark::UNMARKED) return old.is_withdrawn() ? copy->publish() : Result<>();
-  return state == Mark::CURRENT ? copy->publish() : copy->withdraw();
+  if (state == Mark::UNMARKED && old.state() == Mark::CURRENT) return {};
+  return state == Mark::CURRENT || state == Mark::UNMARKED ? copy->publish() : copy->withdraw();
 }
 
 Result<> Pools::replace_mark(const Mark& old, Mark::State state, Duration unix_now) {
