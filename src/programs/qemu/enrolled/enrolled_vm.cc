@@ -237,7 +237,7 @@ Result<Fd> EnrolledVm::stop(const wire::GuestCommand::Stop& /*command*/) {
   if (has_shut_down()) return fail(kShutDown);
   if (!saved_state_) {
     if (notes_.stage != Stage::kFree) return fail(kInterrupted);
-    Result<Fd> state = hand_over(/*by_log=*/tracking_.hurry());
+    Result<Fd> state = hand_over(/*by_log=*/true);
     if (!state && state.error().starts_with(Tracking::kLogFailed) && notes_.stage == Stage::kFree) {
       state = hand_over(/*by_log=*/false);
     }
@@ -257,7 +257,7 @@ Result<Fd> EnrolledVm::hand_over(bool by_log) {
   saving.by_log = by_log;
   const Result<Description> description = handover_.stop({
       .give_up = [&](Description& given_up) { return note_handover(given_up); },
-      .lock = [&](Description& locked) { return lock(locked); },
+      .lock = [&](Description& locked) { return lock(locked, saving); },
       .compare = [&](Description&) { return prepare_to_save(saving); },
       .save = [&](Description&) { return save(saving); },
       .hold = [&](Description&) { return hold(saving); },
@@ -289,8 +289,10 @@ Result<> EnrolledVm::note_handover(const Description& description) {
 
 // By the rules of LibvirtView: libvirt refuses to suspend or resume a domain that sleeps, and its
 // lock holds every other change back. What got in before either is found by the looks that follow.
-Result<> EnrolledVm::lock(Description& description) {
+Result<> EnrolledVm::lock(Description& description, Saving& saving) {
   if (Result<> told = qemu_.tell_libvirt({"SUSPEND"}); !told) return told;
+  // Only now. A log that hurries floods that socket, and QEMU may then write half a message to it.
+  saving.by_log = saving.by_log && tracking_.hurry();
   Result<Description> locked = domain_.lock();
   if (!locked) return fail(locked.error());
   description = std::move(*locked);

@@ -72,7 +72,7 @@ class EnrolledVm final : public Driver {
   Result<Blocks> find_blocks();
   Result<Fd> hand_over(bool by_log);
   Result<> note_handover(const Description& description);
-  Result<> lock(Description& description);
+  Result<> lock(Description& description, Saving& saving);
   Result<> prepare_to_save(Saving& saving);
   Result<> save(Saving& saving);
   Result<> hold(const Saving& saving);

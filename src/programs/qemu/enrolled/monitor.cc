@@ -14,6 +14,10 @@
 namespace ferry::qemu::enrolled {
 namespace {
 
+// While its dirty log hurries, QEMU tells of thousands of passes a second. libvirtd takes ever
+// longer to queue each for a client, and serves nobody meanwhile.
+constexpr const char* kWantedEvents = "^(?!MIGRATION_PASS$)";
+
 // It lasts as long as the process, since libvirt's thread may call it at any time.
 class Relay {
  public:
@@ -55,8 +59,9 @@ class Relay {
     // libvirt's header asks for this cast.
     const auto on_change = reinterpret_cast<virConnectDomainEventGenericCallback>(
         reinterpret_cast<void (*)()>(on_lifecycle));
-    if (::virConnectDomainQemuMonitorEventRegister(connection, found->get(), nullptr, on_event,
-                                                   this, nullptr, 0) < 0 ||
+    if (::virConnectDomainQemuMonitorEventRegister(
+            connection, found->get(), kWantedEvents, on_event, this, nullptr,
+            VIR_CONNECT_DOMAIN_QEMU_MONITOR_EVENT_REGISTER_REGEX) < 0 ||
         ::virConnectDomainEventRegisterAny(connection, found->get(), VIR_DOMAIN_EVENT_ID_LIFECYCLE,
                                            on_change, this, nullptr) < 0) {
       return libvirt::check(-1);
