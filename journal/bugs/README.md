@@ -52,8 +52,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (778)
-## Fixed (782)
+## Fixed (780)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -466,6 +465,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-destroy-by-a-new-libvirtd-is-a-loss](libvirt-destroy-by-a-new-libvirtd-is-a-loss.md) | a `virsh destroy` was called a loss if its libvirtd died before QEMU had greeted it |
 | [libvirt-destroy-in-the-stop](libvirt-destroy-in-the-stop.md) | a source that was destroyed between its stop and the commit ran on elsewhere, or was called lost and defined on no host |
 | [libvirt-destroy-shows-as-lost](libvirt-destroy-shows-as-lost.md) | a `virsh destroy` whose libvirtd dies just after its signal shows as `lost` |
+| [libvirt-dirty-log-floods-libvirtd](libvirt-dirty-log-floods-libvirtd.md) | the first move of an idle VM could stall its host's libvirtd |
 | [libvirt-disk-grown](libvirt-disk-grown.md) | a VM could not write to the new part of a disk that was grown in mid-move |
 | [libvirt-disks-reopened](libvirt-disks-reopened.md) | a VM overwrote its data disk if two disks traded names in mid-move |
 | [libvirt-dry-run-misses-a-namesake](libvirt-dry-run-misses-a-namesake.md) | a dry run counted on a host that would refuse the VM for a namesake |

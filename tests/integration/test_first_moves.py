@@ -41,7 +41,8 @@ class Scene(LogScene):
         super().__init__()
         make = LinuxAgents if is_ballasted else agents_with_qemu_10
         self.bed = bed = make(**{"link_mbit": 1000, "hosts_per_rack": 2} | keys)
-        relay_messages(bed.a, self._on_message)
+        self.events = []  # that libvirtd has sent its clients
+        relay_messages(bed.a, self._on_message, self.events.append)
         plain = boot_plain(bed, ["disk", "churn"], disk=bed.make_disk())
         self.vm = await_movable(enrol(bed, plain))
         if is_ballasted:
@@ -108,6 +109,26 @@ def test_it_arrives_byte_for_byte(form):
     if form == "late_list":
         scene.has_happened()
         assert len(vm.record(bed.a).runs) == 2  # it was stopped afresh
+
+
+@with_linux
+def test_a_log_that_hurries_floods_neither_libvirtd_nor_the_socket_that_ferry_writes_to():
+    """QEMU then tells of each of its passes. See journal/bugs/libvirt-dirty-log-floods-libvirtd.md."""
+    scene = Scene()
+    vm, states = scene.vm, []
+    hurries, rests = b'{"max-bandwidth":8000000000}', b'{"max-bandwidth":2000}'
+
+    def note_pace(message):
+        if rests in message:
+            states.clear()
+        if hurries in message and not states:
+            states.append(vm.virsh("domstate"))
+
+    scene.on_each_message = note_pace
+    scene.bed.move(vm, **WHOLE).completes()
+    assert set(states) <= {"pmsuspended"}  # so Ferry had written its own event
+    assert any(b"STOP" in event for event in scene.events)
+    assert not any(b"MIGRATION_PASS" in event for event in scene.events)
 
 
 @with_linux

@@ -5,7 +5,7 @@ import os
 import socket
 import threading
 
-_CALL, _CALL_WITH_FILES, _REPLY_WITH_FILES = 0, 4, 5
+_CALL, _EVENT, _CALL_WITH_FILES, _REPLY_WITH_FILES = 0, 2, 4, 5
 
 
 def _in_background(task, *arguments):
@@ -22,15 +22,15 @@ def _pass_files(source, sink, count):
 
 def relay(host, on_call):
     """Takes the place of that libvirtd's socket. Each call waits for on_call(the connection's earlier calls, the call)."""
-    _relay(host, on_call, lambda message: None)
+    _relay(host, on_call, lambda message: None, lambda message: None)
 
 
-def relay_messages(host, on_message):
-    """The same, but each call waits for on_message(its bytes)."""
-    _relay(host, lambda earlier, call: None, on_message)
+def relay_messages(host, on_message, on_event=lambda message: None):
+    """The same, but each call waits for on_message(its bytes), and each event for on_event()."""
+    _relay(host, lambda earlier, call: None, on_message, on_event)
 
 
-def _relay(host, on_call, on_message):
+def _relay(host, on_call, on_message, on_event):
     path = host.run_dir / "libvirt/libvirt-sock"
     real, ours = path.with_name("real-sock"), path.with_name("relay-sock")
     os.link(path, real)
@@ -47,6 +47,8 @@ def _relay(host, on_call, on_message):
                     on_call(earlier, call)
                     on_message(message)
                     earlier.append(call)
+                if kind == _EVENT:
+                    on_event(message)
                 sink.sendall(size + message)
                 if kind in (_CALL_WITH_FILES, _REPLY_WITH_FILES):
                     _pass_files(source, sink, int.from_bytes(message[24:28], "big"))

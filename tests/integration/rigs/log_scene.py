@@ -17,8 +17,10 @@ class LogScene:
 
     def __init__(self):
         self._awaited, self._action, self._ended = [], None, threading.Event()
+        self.on_each_message = lambda message: None
 
     def _on_message(self, message):
+        self.on_each_message(message)
         if self._awaited and self._awaited[0] in message:
             if len(self._awaited) > 1:
                 del self._awaited[0]
