@@ -5,9 +5,21 @@ from tests.stock.install import commands_of
 from tests.stock.rig import HOSTS, STORAGE, Rig
 
 POOL = "/var/lib/libvirt/images"
+_POLICY = '{"policies": [{"name": "slowed", "selector": "name=local", "slow_disk_writes": true}]}'
+
+
+def _let_its_writes_be_slowed(rig: Rig) -> None:
+    """An emulated host's link is slower than its disk, and the guest writes without a pause."""
+    rig.shell(
+        "c1",
+        f"""echo '{_POLICY}' >/etc/ferry/rules.json
+        sed -i 's/^#rules-file/rules-file/' /etc/ferry/controller.toml
+        systemctl restart ferry-controller""",
+    )
 
 
 def local_disks(rig: Rig) -> None:
+    _let_its_writes_be_slowed(rig)
     (commands,) = commands_of("local-disks.md", "Setting up a host")
     for name in HOSTS:
         rig.shell(name, f"rm -rf {POOL}/local {POOL}/base.raw\n{commands}")
