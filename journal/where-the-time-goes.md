@@ -285,3 +285,7 @@ The gains are estimates from these records. They overlap, and none has been trie
 | | Begin with three hosts in each rack, which costs 0.05 more moves for each guest | about 12 |
 | | Go on while another cell elects a leader. That is a safeguard too | 5 |
 | | End the wait for a rack's own room once the cell has plenty | 3, unless moves between racks get quicker |
+
+## The fourth table, after the later changes to links
+*2027-01-10.* **The questions,** written before the runs. On twelve machines: which of the changes to hosts' links raise or lower a guest's lost time? On one machine no pair of hosts is a bottleneck, so no trial succeeds there.
+At full size: do the changes that followed the third table bring lost time back to the second's, and what do the two jobs then take?
