@@ -55,7 +55,7 @@ ferry_test(fleet_test
   dispatch/pace_of_a_roll_test.cc dispatch/wide_roll_troubles_test.cc
   jobs/blocked_hosts_test.cc jobs/older_leaders_test.cc jobs/unmovable_test.cc
   dispatch/readiness_test.cc
-  dispatch/link_widths_test.cc planner/links_test.cc
+  dispatch/link_widths_test.cc
   jobs/later_passes_test.cc
   planner/precedence_test.cc dispatch/busy_guests_test.cc
   jobs/loss_limits_test.cc

@@ -13,9 +13,6 @@ constexpr Duration kMeasuringTime = kOpening / 3;
 constexpr double kLeastShareOfOpening = 0.7;
 // The next in line asks often, since the link is idle from the end of a turn until it does.
 constexpr Duration kWaitIfNext = 20ms;
-// So moves that close one after the other leave the link idle for a quarter of the time at most.
-constexpr Duration kLongestQuiet = 1s;
-constexpr int kRestsForEachQuiet = 3;
 
 }  // namespace
 
@@ -30,23 +27,19 @@ Turns::Place::~Place() {
 }
 
 std::optional<Time> Turns::Place::ask(uint64_t pages_left, Time now) {
-  const uint64_t rank = rank_ = kClosing + 1 + pages_left;
+  const uint64_t rank = rank_ = 1 + pages_left;
   const Duration in_cycle = turns_.into_cycle(now);
-  const bool is_opening = in_cycle < kOpening;
   const MutexLock lock(turns_.mutex_);
+  turns_.measure(in_cycle < kOpening, now);
 
   size_t ahead = 0;
   bool is_older = true;
-  bool any_closes = false;
   for (const Place* other : turns_.places_) {
     is_older = is_older && other != this;
     ahead += other->rank_ < rank + (is_older ? 1 : 0);
-    any_closes |= other->rank_ == kClosing;
   }
-  const bool is_quiet = turns_.keep_quiet(any_closes && !is_opening, now);
-  if (!is_quiet) turns_.measure(is_opening, now);
-  if (is_opening || (!is_quiet && ahead < turns_.count_)) return std::nullopt;
-  return now + std::min(ahead <= turns_.count_ ? kWaitIfNext : kMeasuringTime, kCycle - in_cycle);
+  if (in_cycle < kOpening || ahead < turns_.count_) return std::nullopt;
+  return now + std::min(ahead == turns_.count_ ? kWaitIfNext : kMeasuringTime, kCycle - in_cycle);
 }
 
 std::optional<Time> Turns::Place::yield(Time now) {
@@ -58,17 +51,6 @@ std::optional<Time> Turns::Place::yield(Time now) {
 
 Duration Turns::into_cycle(Time now) const {
   return (now.time_since_epoch() + wall_clock_offset_) % kCycle;
-}
-
-// A quiet is left out of the measurements, or it would pass for a link that needs more turns.
-bool Turns::keep_quiet(bool is_wanted, Time now) {
-  if (quiet_since_ && (!is_wanted || now - *quiet_since_ >= kLongestQuiet)) {
-    const Duration length = now - *std::exchange(quiet_since_, std::nullopt);
-    measured_at_ += length;
-    next_quiet_at_ = now + kRestsForEachQuiet * std::min(length, kLongestQuiet);
-  }
-  if (!quiet_since_ && is_wanted && now >= next_quiet_at_) quiet_since_ = now;
-  return quiet_since_.has_value();
 }
 
 void Turns::measure(bool is_opening, Time now) {

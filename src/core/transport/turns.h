@@ -31,9 +31,6 @@ class Turns {
     void stand_aside() { rank_ = kAside; }
     // A split guest never waits, but takes up a turn.
     void go_first() { rank_ = 0; }
-    // Its guest is about to stop, or has stopped. All that it has left is a few round trips, and
-    // each would queue behind the others' pages. So it never waits, and for a moment they do.
-    void close() { rank_ = kClosing; }
     // Nothing if this pre-copy may send. Otherwise, when to ask again.
     std::optional<Time> ask(uint64_t pages_left, Time now);
     // Likewise, for one that gives way to other hosts' moves, and so sends only in the openings.
@@ -41,7 +38,6 @@ class Turns {
     void on_sent(uint64_t bytes) { turns_.sent_bytes_ += bytes; }
 
    private:
-    static constexpr uint64_t kClosing = 1;
     static constexpr uint64_t kAside = UINT64_MAX;
 
     Turns& turns_;
@@ -54,7 +50,6 @@ class Turns {
  private:
   Duration into_cycle(Time now) const;
   void measure(bool is_opening, Time now) FERRY_REQUIRES(mutex_);
-  bool keep_quiet(bool is_wanted, Time now) FERRY_REQUIRES(mutex_);
 
   const Duration wall_clock_offset_;
   std::atomic<uint64_t> sent_bytes_ = 0;  // since measured_at_
@@ -64,8 +59,6 @@ class Turns {
   bool was_opening_ FERRY_GUARDED_BY(mutex_) = false;
   double opening_bytes_per_s_ FERRY_GUARDED_BY(mutex_) = 0;
   size_t count_ FERRY_GUARDED_BY(mutex_) = 1;
-  std::optional<Time> quiet_since_ FERRY_GUARDED_BY(mutex_);  // for a move that closes
-  Time next_quiet_at_ FERRY_GUARDED_BY(mutex_);
 };
 
 }  // namespace ferry::transport

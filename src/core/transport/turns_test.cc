@@ -69,28 +69,5 @@ TEST_F(Crowd, ASplitGuestGoesBeforeEveryPrecopy) {
   EXPECT_FALSE(places[0].ask(0, now));
 }
 
-TEST_F(Crowd, AllWaitForOneThatClosesUntilItHasCommitted) {
-  run(4200ms, std::vector<uint64_t>(8, kLink / 8));  // each then has a turn
-  EXPECT_FALSE(places[0].ask(100, now));
-  places[7].close();
-  EXPECT_TRUE(places[0].ask(100, now));
-  places[7].go_first();
-  EXPECT_FALSE(places[0].ask(100, now + 100ms));
-}
-
-TEST_F(Crowd, NoneWaitsForItInAnOpening) {
-  places[7].close();
-  EXPECT_FALSE(places[0].ask(100, now));
-}
-
-TEST_F(Crowd, OneThatNeverEndsItsClosingCostsTheOthersAboutAQuarter) {
-  const std::vector<uint64_t> most(7, kLink / 8);
-  places[7].close();
-  run(3s, most);
-  const std::vector<double> shares = run(60s, most);
-  EXPECT_GT(std::ranges::min(shares), 0.6 / 8);
-  EXPECT_LT(std::ranges::max(shares), 0.9 / 8);
-}
-
 }  // namespace
 }  // namespace ferry::transport

@@ -71,67 +71,6 @@ TEST_F(SlowWayOut, TheJobsCeilingStillHolds) {
   EXPECT_GT(most_at_once(), 2);
 }
 
-// One rack, whose links say that they carry 200 Mbit/s. Some of its hosts are emptied.
-class HostLinks : public ::testing::Test {
- protected:
-  void SetUp() override {
-    for (auto& [name, host] : rig.hosts.hosts) {
-      host.self.set_link_mbit(200);
-      links.mbit[name] = 200;
-    }
-    rig.after_step = [this] {
-      links.step();
-      for (const auto& [link, moves] : links.moves()) most[link] = std::max(most[link], moves);
-    };
-  }
-
-  void evacuate(const std::vector<std::string>& sources, int guests_each) {
-    std::string request = "mode: hybrid";
-    for (const std::string& host : sources) {
-      for (int guest = 0; guest < guests_each; ++guest) {
-        rig.create(fmt::format("{}-{}", host, guest), host, 32);
-      }
-      request += " hosts: '" + host + "'";
-    }
-    rig.submit(request);
-    EXPECT_EQ(rig.finish().state(), api::Job::completed);
-  }
-
-  Rig rig{1, 5, 1024, without_look_ahead()};
-  SharedLinks links{rig};
-  std::map<std::string, int> most;  // moves at once
-};
-
-TEST_F(HostLinks, OneThatAMoveFillsCarriesNoOther) {
-  evacuate({"r0h0"}, 10);
-  EXPECT_EQ(most["from r0h0"], 1);
-}
-
-TEST_F(HostLinks, ASourceWhoseMovesAreEachSlowSendsSeveral) {
-  links.most_mbit = [](const wire::MigrationReport&) { return 60; };
-  evacuate({"r0h0"}, 10);
-  EXPECT_EQ(most["from r0h0"], 4);
-}
-
-TEST_F(HostLinks, ADestinationOfSlowSourcesReceivesFromSeveral) {
-  for (const char* source : {"r0h0", "r0h1", "r0h2", "r0h3"}) links.mbit[source] = 60;
-  evacuate({"r0h0", "r0h1", "r0h2", "r0h3"}, 3);
-  EXPECT_GE(most["into r0h4"], 3);
-}
-
-TEST_F(HostLinks, ASourceThatIsItselfSlowStopsAtItsFirstTrial) {
-  links.mbit["r0h0"] = 60;
-  evacuate({"r0h0"}, 10);
-  EXPECT_EQ(most["from r0h0"], 2);
-}
-
-TEST_F(HostLinks, ABusyGuestHasThemToItself) {
-  links.most_mbit = [](const wire::MigrationReport&) { return 60; };
-  links.written_mbit = [](const wire::VmSpec&) { return 25; };
-  evacuate({"r0h0"}, 4);
-  EXPECT_EQ(most["from r0h0"], 1);
-}
-
 // The share of a roll's moves that leave their rack, if those have that rate.
 double share_that_crosses(double mbit) {
   Rig rig(3, 8, 64, without_look_ahead());

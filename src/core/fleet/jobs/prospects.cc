@@ -184,13 +184,19 @@ double seconds_to_send_again(const Migration& migration) {
   return (migration.progress->figures.bytes_done() + bytes_left(migration)) / shown.rate();
 }
 
-// Another move on its links may take half of its rate, so its guest must be calm.
-bool may_share(const Migration& migration) {
-  constexpr double kCalmWrites = 0.25;  // of its move's rate
+// How much of its source's link a pre-copy takes, if that source has lately shown that it can send
+// far more. Its guest must be calm, since the next move will take some of its rate too.
+double used_share(const Migration& migration) {
+  constexpr double kMostShare = 0.6;
+  constexpr double kLeastShare = 1.0 / 3;  // in case the source is what has become slow
+  constexpr double kCalmWrites = 0.25;     // of its move's rate
+  const double written = migration.progress->written_bytes_per_s;
   const double rate = std::max(migration.speedometer->rate, migration.speedometer->smooth_rate);
-  const bool is_split = migration.status->committed && !migration.progress->figures.whole();
-  return migration.spec.mode() == wire::HYBRID && !is_split &&
-         (rate == 0 || migration.progress->written_bytes_per_s <= kCalmWrites * rate);
+  if (migration.status->committed || written == 0 || written > kCalmWrites * rate) return 1;
+  const Departures::Sum shown =
+      migration.source->experience->departures.sum([](const Host&) { return true; });
+  if (shown.seconds < kSecondsToShowRate || rate > kMostShare * shown.rate()) return 1;
+  return std::max(rate / shown.rate(), kLeastShare);
 }
 
 Pace pace_of(const Layout& layout, const Migration& migration) {
@@ -209,9 +215,6 @@ void add_experience(const Model& model, Layout& layout) {
     Layout::Host& entry = layout.hosts[host.index_in_plan];
     entry.sent_mbit = to_mbit(host.experience->sends.rate);
     entry.received_mbit = to_mbit(host.experience->receives.rate);
-    entry.width_out = cell.widths.from_hosts.moves(name);
-    // Guests reach a patch that is on trial no faster than one at a time.
-    if (!entry.is_soaking) entry.width_in = cell.widths.into_hosts.moves(name);
     entry.risk = std::max(risk_of_outages(host.outages->share_down(model.awake())),
                           host.experience->refusals.risk(model.awake()));
     if (const auto uplink = cell.starved_uplinks.find(host.rack());
@@ -248,9 +251,7 @@ void add_experience(const Model& model, const Migration& migration, Layout::Flow
         to_mbit(progress.written_bytes_per_s > 0 ? progress.written_bytes_per_s
                                                  : *(*migration.vm)->written_bytes_per_s);
   }
-  flow.may_share = may_share(migration);
-  // A copy of local disks takes as long as it takes, however little memory follows.
-  if (!migration.spec.vm().has_disks()) flow.pages = migration.spec.vm().pages();
+  flow.used_share = used_share(migration);
   const Job* job = model.job_of(migration);
   // Local disks come first, and may take hours. Their copy heeds no turns, and nobody waits for it.
   const bool copies_memory = wire::moves_disks(migration.spec) ? progress.pages_sent > 0

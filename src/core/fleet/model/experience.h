@@ -218,8 +218,6 @@ class Crossings {
 struct CellWidths {
   LinkWidths from_racks{{.least = 2, .most = 256}};
   LinkWidths into_racks{{.least = 2, .most = 256}};
-  LinkWidths from_hosts{{.least = 1, .most = 4}};
-  LinkWidths into_hosts{{.least = 1, .most = 4}};
   std::optional<Time> sampled_at;
 };
 

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 #include <utility>
-#include <vector>
 
 namespace ferry::fleet {
 namespace {
@@ -18,8 +16,7 @@ constexpr Duration kFirstRest = 5s;  // after a setback; it doubles with each
 constexpr int kMostDoublings = 6;
 // Of a move's rate. Its passes still gain quickly if a trial halves that rate.
 constexpr double kCalmWrites = 0.25;
-constexpr double kNearlyFull = 0.7;  // of a link's claimed rate, or of its places for moves
-constexpr size_t kLinksToShowUsual = 3;
+constexpr double kNearlyFull = 0.7;  // of a link's places for moves
 
 }  // namespace
 
@@ -45,10 +42,6 @@ void LinkWidth::add(const Use& use, Duration elapsed, Time now) {
   const std::optional<Reading> last = std::exchange(last_, reading);
   if (!last || moves_ >= limits_.most || now < next_trial_at_) return;
   const Reading best = last->rate > reading.rate ? *last : reading;
-  if (use.claimed > 0 && best.rate >= kNearlyFull * use.claimed) {
-    has_shown_ = true;
-    return;
-  }
   // Another rule may have let more moves on. But after a setback they are that trial's, and to
   // build on those would double the number each time.
   const uint32_t present = std::max<uint32_t>(moves_, std::lround(best.moves));
@@ -64,7 +57,6 @@ void LinkWidth::judge_trial(const Reading& reading, Time now) {
   if (reading.rate >= before.rate * (1 + kLeastGain * added)) {
     trial_.reset();
     last_ = reading;
-    has_shown_ = true;
     setbacks_ = 0;
   } else if (++trial_->vain_windows == kWindowsOfATrial) {
     narrow_to(moves_ / 2, now);
@@ -75,48 +67,25 @@ void LinkWidth::narrow_to(uint32_t moves, Time now) {
   moves_ = std::max(moves, limits_.least);
   trial_.reset();
   last_.reset();
-  has_shown_ = true;
   next_trial_at_ = now + kFirstRest * (1 << setbacks_);
   setbacks_ = std::min(setbacks_ + 1, kMostDoublings);
 }
 
-std::optional<uint32_t> LinkWidth::proven() const {
-  if (!has_shown_) return std::nullopt;
-  return trial_ ? trial_->moves_before : moves_;
-}
-
 void LinkWidths::add(const std::string& name, const LinkWidth::Use& use) {
   LinkWidth::Use& all = sample_[name];
-  all = {all.moves + use.moves, all.bytes + use.bytes, std::max(all.most_written, use.most_written),
-         use.claimed};
+  all = {all.moves + use.moves, all.bytes + use.bytes,
+         std::max(all.most_written, use.most_written)};
 }
 
 void LinkWidths::end_sample(Duration elapsed, Time now) {
-  bool has_news = false;
   for (const auto& [name, use] : std::exchange(sample_, {})) {
-    LinkWidth& link = links_.try_emplace(name, limits_, usual_).first->second;
-    const std::optional<uint32_t> before = link.proven();
-    link.add(use, elapsed, now);
-    has_news |= link.proven() != before;
+    links_.try_emplace(name, limits_).first->second.add(use, elapsed, now);
   }
-  if (has_news) find_usual();
-}
-
-// A cell's links are mostly alike, and a host may be empty before it has had a trial of its own.
-void LinkWidths::find_usual() {
-  std::vector<uint32_t> widths;
-  for (const LinkWidth& link : links_ | std::views::values) {
-    if (const std::optional<uint32_t> proven = link.proven()) widths.push_back(*proven);
-  }
-  if (widths.size() < kLinksToShowUsual) return;
-  const auto middle = widths.begin() + std::ssize(widths) / 2;
-  std::ranges::nth_element(widths, middle);
-  usual_ = *middle;
 }
 
 uint32_t LinkWidths::moves(std::string_view name) const {
   const auto found = links_.find(name);
-  return found == links_.end() ? usual_ : found->second.moves();
+  return found == links_.end() ? limits_.least : found->second.moves();
 }
 
 }  // namespace ferry::fleet

@@ -27,15 +27,12 @@ class LinkWidth {
     uint32_t moves = 0;
     double bytes = 0;
     double most_written = 0;  // the rate at which the busiest of their guests writes
-    double claimed = 0;       // the link's own rate; 0 = unknown
   };
 
-  LinkWidth(Limits limits, uint32_t moves) : limits_(limits), moves_(moves) {}
+  explicit LinkWidth(Limits limits) : limits_(limits), moves_(limits.least) {}
 
   void add(const Use& use, Duration elapsed, Time now);
   uint32_t moves() const { return moves_; }
-  // The same, less a trial that is under way. Nothing if the link has yet to show anything itself.
-  std::optional<uint32_t> proven() const;
 
  private:
   struct Reading {
@@ -62,7 +59,6 @@ class LinkWidth {
   Window window_;
   std::optional<Reading> last_;  // at this width
   std::optional<Trial> trial_;
-  bool has_shown_ = false;
   int setbacks_ = 0;  // in a row
   Time next_trial_at_;
 };
@@ -70,7 +66,7 @@ class LinkWidth {
 // The links of one kind in a cell, by name.
 class LinkWidths {
  public:
-  explicit LinkWidths(LinkWidth::Limits limits) : limits_(limits), usual_(limits.least) {}
+  explicit LinkWidths(LinkWidth::Limits limits) : limits_(limits) {}
 
   // For each move on the link, and then once end_sample().
   void add(const std::string& name, const LinkWidth::Use& use);
@@ -79,10 +75,7 @@ class LinkWidths {
   uint32_t moves(std::string_view name) const;
 
  private:
-  void find_usual();
-
   LinkWidth::Limits limits_;
-  uint32_t usual_;  // with which a link begins
   std::map<std::string, LinkWidth::Use> sample_;
   std::map<std::string, LinkWidth, std::less<>> links_;
 };

@@ -97,9 +97,6 @@ struct Layout {
     double emptying_for_s = 0;    // as far as this leader has seen
     uint32_t cpus = 0;            // 0 = unknown
     uint32_t used_vcpus = 0;      // with what is on its way here
-    // How many pre-copies may share its link each way, though one would seem to fill it.
-    uint32_t width_out = 1;
-    uint32_t width_in = 1;
   };
 
   // A guest that a job has yet to move.
@@ -161,14 +158,13 @@ struct Layout {
     double seconds_left = 0;
     bool may_stay = false;    // its guest has yet to start on the destination
     double written_mbit = 0;  // as for a Guest
-    bool may_share = false;   // it is a pre-copy, and its guest is not known to be busy
+    double used_share = 1;  // of its source's link, if it has been seen to leave much of that idle
     // It is getting somewhere and nothing holds it, so that others may be made to wait for it.
     bool takes_turns = false;
     bool is_committed = false;
     bool window_closes = false;  // so soon that it can't wait for a turn
     double started_at = 0;
     Precedence precedence = Precedence::kGoes;  // as the last plan said
-    uint64_t pages = 0;                         // of its guest; 0 = unknown
   };
 
   // A ceiling of 0 is none.

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <optional>
-#include <set>
-#include <utility>
 #include <vector>
 
 #include "core/fleet/planner/pace.h"
@@ -22,10 +19,8 @@ class Links {
     Index source;
     Index destination;
     Index job;
-    double written_mbit = 0;  // these as in a Layout::Flow
-    bool may_share = false;
-    uint64_t pages = 0;
-    std::optional<double> seconds_left;  // none for a move that is only being planned
+    double written_mbit = 0;  // these two as in a Layout::Flow
+    double used_share = 1;
 
     static Crossing of(const Layout::Flow& flow);
     static Crossing of(const Layout::Guest& guest, Index destination);
@@ -35,18 +30,11 @@ class Links {
 
   void add(const Crossing& crossing);
 
-  // Whether its link has room for some move. can_carry() judges a particular one.
-  bool can_send(Index source, bool may_share) const;
-  bool sends(Index host) const { return hosts_[host].out.moves > 0; }
-  bool receives(Index host) const { return hosts_[host].in.moves > 0; }
+  bool can_send(Index source) const;
   // Whether each link has room, and no busy guest would be crowded out beyond the source's.
   bool can_carry(const Crossing& crossing) const;
   // Whether no busy guest would be crowded out on any link, be it this one or another.
   bool spares_writers(const Crossing& crossing) const;
-  // Whether it is too early to prepare the guest's move, behind those that leave its host or behind
-  // those that reach that destination.
-  bool would_wait_long(const Layout::Guest& guest) const;
-  bool would_wait_long(const Layout::Guest& guest, Index destination) const;
 
  private:
   // One direction of a link. For example, an uplink of 1,200 Mbit/s has two moves between links of
@@ -56,13 +44,7 @@ class Links {
     double used = 0;
     double demand = 0;  // 0 if its speed is unknown
     double least_share = 0;
-    uint32_t moves = 0;
-    bool may_be_shared = true;  // as all of those allow
-    double busy_s = 0;          // until the last of them ends
-    bool are_brief = true;      // all of them; see is_brief()
 
-    // With `is_brief`, for one more such move.
-    bool has_room(uint32_t width, bool is_brief) const;
     void add(const Load& more);
     bool spares_writers(const Load& more) const;
   };
@@ -77,15 +59,12 @@ class Links {
     Load way_in;
   };
 
-  bool is_brief(const Crossing& crossing) const;
-  bool outlasts_preparation(const Load& load, const Layout::Guest& guest) const;
   Loads loads_of(const Crossing& crossing) const;
   bool spares_writers_beyond_source(const Crossing& crossing, const Loads& more) const;
 
   const Layout& layout_;
   std::vector<Link> hosts_;
   std::vector<Link> racks_;
-  std::set<std::pair<Index, Index>> pairs_;  // each flow's source and destination
   bool has_writers_ = false;
 };
 

@@ -210,7 +210,6 @@ class Planner {
 
   void start_guests(bool parked) {
     refusals_.clear();
-    prepares_ahead_ = parked;
     std::priority_queue<decltype(urgency(0, false))> sources;
     for (Index host = 0; host < queues_.size(); ++host) {
       if (!queues_[host].empty()) sources.push(urgency(host, parked));
@@ -230,9 +229,7 @@ class Planner {
     std::vector<Index>& queue = queues_[source];
     for (auto entry = queue.begin(); entry != queue.end(); ++entry) {
       const Guest& guest = layout_.guests[*entry];
-      if (parked && (fills(guest.job) || guest.tests_its_host || running_.would_wait_long(guest))) {
-        continue;
-      }
+      if (parked && (fills(guest.job) || guest.tests_its_host)) continue;
       Links& links = parked ? parked_ : running_;
       const Choice choice = choose(guest, links);
       if (const Wait* wait = std::get_if<Wait>(&choice)) {
@@ -289,19 +286,16 @@ class Planner {
       return Wait::kJobCeiling;
     }
     if (!below(host_flows_[guest.host].out, job.max_per_host)) return Wait::kHostCeiling;
-    if (!job.fill && !guest.tests_its_host && !links.can_send(guest.host, guest.precopies)) {
-      return Wait::kSourceLink;
-    }
+    if (!job.fill && !guest.tests_its_host && !links.can_send(guest.host)) return Wait::kSourceLink;
 
     // Room and links only shrink within a pass, so once a guest is refused, every guest like it is
-    // too. What a source has had of its paths, or has on them now, holds only for that source.
+    // too. What a source has had of its paths holds only for that source.
     const Layout::Host& source = layout_.hosts[guest.host];
     const bool ordinary = guest.destination == kNone && guest.barred.empty() &&
                           !guest.keeps_spread && !guest.avoids_canaries && guest.tried.empty() &&
                           !source.open;
-    const bool is_particular = !source.paths.empty() || source.sent_mbit > 0 ||
-                               has_cut_path(guest.host) ||
-                               (guest.precopies && !job.fill && links.sends(guest.host));
+    const bool is_particular =
+        !source.paths.empty() || source.sent_mbit > 0 || has_cut_path(guest.host);
     const std::tuple likes(rack_of(guest.host), is_particular ? guest.host : kNone, guest.job,
                            guest.pages, guest.label, guest.unfit_kinds, guest.selection,
                            guest.seats, std::ilogb(1 + guest.written_mbit), guest.precopies);
@@ -352,7 +346,6 @@ class Planner {
   }
 
   bool has_slot(const Guest& guest, Index host, const Links& links) const {
-    if (&links == &parked_ && running_.would_wait_long(guest, host)) return false;
     const Layout::Job& job = layout_.jobs[guest.job];
     const Index from = rack_of(guest.host);
     const Index to = rack_of(host);
@@ -376,8 +369,7 @@ class Planner {
   auto cost(const Guest& guest, Index host, int halvings) const {
     // With `fill` no link is looked at, so spreading the load must come before all else.
     const uint32_t crowd = fills(guest.job) ? host_flows_[host].in : 0;
-    const bool follows_own = host_flows_[host].in == 1 && feeder_[host] == guest.host &&
-                             (prepares_ahead_ || !guest.precopies || !running_.receives(host));
+    const bool follows_own = host_flows_[host].in == 1 && feeder_[host] == guest.host;
     const uint32_t rivals = follows_own ? 0 : host_flows_[host].in;
     // Small guests would otherwise cut the empty hosts into pieces that no large guest fits.
     const uint64_t gap = layout_.jobs[guest.job].is_short_of_room ? room_.free_pages(host) : 0;
@@ -549,7 +541,6 @@ class Planner {
                       int, bool>,
            Found>
       refusals_;
-  bool prepares_ahead_ = false;
   Index last_to_wait_ = kNone;  // a source
   Moves moves_;
 };

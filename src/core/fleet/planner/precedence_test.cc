@@ -164,17 +164,11 @@ TEST_F(Writers, AMoveThatYieldsTakesNoTurnToSplit) {
 
 TEST_F(Writers, ASourceWhoseMoveLeavesItsLinkHalfIdleStartsAnother) {
   add_flows({20});
-  layout.guests.push_back({.host = layout.flows[0].source, .pages = 1, .precopies = true});
+  layout.guests.push_back({.host = layout.flows[0].source, .pages = 1});
   host(1);
-  layout.flows[0].may_share = true;
   EXPECT_EQ(count_starts(), 0U);
-  layout.hosts[layout.flows[0].source].width_out = 2;
+  layout.flows[0].used_share = 0.5;
   EXPECT_EQ(count_starts(), 1U);
-  layout.guests[0].precopies = false;
-  EXPECT_EQ(count_starts(), 0U);
-  layout.guests[0].precopies = true;
-  layout.flows[0].may_share = false;
-  EXPECT_EQ(count_starts(), 0U);
 }
 
 TEST_F(Writers, NoMoveStartsThatWouldCrowdOutAKnownOne) {

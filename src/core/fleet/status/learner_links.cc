@@ -3,8 +3,6 @@
 
 #include <cmath>
 
-#include "core/fleet/planner/pace.h"
-
 namespace ferry::fleet {
 namespace {
 
@@ -32,19 +30,10 @@ void Learner::note_use(const Migration& move, bool has_arrived) {
   // Any move beside it would stall a guest that is split throughout.
   const double written =
       move.spec.mode() == wire::HYBRID ? move.progress->written_bytes_per_s : HUGE_VAL;
-  LinkWidth::Use use{has_arrived ? 0U : 1U, carried - before, written};
-  const Host& source = *move.source;
-  const Host& destination = *move.destination;
-  if (source.rack() != destination.rack()) {
-    cell_.widths.from_racks.add(source.rack(), use);
-    cell_.widths.into_racks.add(destination.rack(), use);
-  }
-  // An older agent tells of no writes, and gives its host's moves no turns.
-  if (!figures.has_bytes_sent() && written == 0 && sent > 0) use.most_written = HUGE_VAL;
-  use.claimed = from_mbit(source.report->link_mbit());
-  cell_.widths.from_hosts.add(source.name(), use);
-  use.claimed = from_mbit(destination.report->link_mbit());
-  cell_.widths.into_hosts.add(destination.name(), use);
+  const LinkWidth::Use use{has_arrived ? 0U : 1U, carried - before, written};
+  if (move.source->rack() == move.destination->rack()) return;
+  cell_.widths.from_racks.add(move.source->rack(), use);
+  cell_.widths.into_racks.add(move.destination->rack(), use);
 }
 
 void Learner::measure_widths() {
@@ -52,10 +41,8 @@ void Learner::measure_widths() {
   CellWidths& widths = cell_.widths;
   const Time now = model_.now();
   const Duration elapsed = now - std::exchange(widths.sampled_at, now).value_or(now);
-  for (LinkWidths* links :
-       {&widths.from_racks, &widths.into_racks, &widths.from_hosts, &widths.into_hosts}) {
-    links->end_sample(elapsed, now);
-  }
+  widths.from_racks.end_sample(elapsed, now);
+  widths.into_racks.end_sample(elapsed, now);
 }
 
 }  // namespace ferry::fleet
