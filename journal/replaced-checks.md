@@ -684,10 +684,6 @@ An independent check, by a model, read every changed or deleted line of an exist
 | `OutOfTurn.NoMessageFailsACheckAtAnyStepOfAMove` | As strict. It also sends the one new kind of message. |
 | `test_local_disks` and `test_time_table` | Both are new with their features, and changed after their first runs. The first's guest writes a quarter as fast. The second's fault raced its job, and now comes before the first move. Its limits are the same, but each host now makes one move at a time, so it does not try moves that share a slow link. |
 | the rules of `./dev promises` | The mend for P169 and the narrower excuse for P19 are sound. The excuse for P30 covered every loss after any declaration of death. It now needs a host that may have been live, or a store that went back. |
-The unit tests' model of a host no longer says "safe to reboot" while its census lists a domain, which no agent does. Neither change has had an independent check yet.
-
-## A source's second pre-copy
-`Writers.ASourceWhoseMoveLeavesItsLinkHalfIdleStartsAnother` set a flow's share of its link, which is gone. It now sets the source's width, and also demands that a post-copy or a busy guest starts no second move. This has not yet had its independent check.
 
 ## A QEMU that outlives its `ferry-qemu`
 `test_qemu_is_confined_and_ends_with_its_guest` demanded that a frozen QEMU at rest die with its `ferry-qemu`. That was [the bug](bugs/libvirt-crash-of-ferry-qemu-kills-its-vm.md).

@@ -162,7 +162,7 @@ The operator should stop the job at its limit, and every share should wait until
 6. **Most aborts of `real-bytes` are still for a quicker host:** 29 of 44. The election made 13.
 ## The third table, after trials of links and a transport that is steered by loss
 *2027-01-10.* **The question,** written before the runs: with this design, how long does the main job take at full size beside its limit, and what now stands in the way?
-[A model](experiments/unfinished/wider-links.patch) predicts 85 s for `full-count` and 393 s for `real-bytes`. It has no faults and no limit of CPU, and 32 cores hold neither job.
+[A model](experiments/large-rolls.patch) predicts 85 s for `full-count` and 393 s for `real-bytes`. It has no faults and no limit of CPU, and 32 cores hold neither job.
 
 **`full-count` took 127 s instead of 247, and `real-bytes` 446 s instead of 587. Both passed, but the guests of `real-bytes` lost more time.**
 Each ran once, with the second table's faults, on other machines of the same kind. The guests were created through the API. A model that had not written the code made the runs.

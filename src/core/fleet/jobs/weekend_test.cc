@@ -246,6 +246,23 @@ TEST(EndOfARoll, ASlowHostIsFoundAndBegunBeforeItsTurn) {
   EXPECT_LE(rig.cell->migrations().size(), 2 * 52 + 4U);  // only the first wave's guests move twice
 }
 
+TEST(EndOfARoll, ALargeHybridOneBeginsASlowHostInItsFirstHalf) {
+  Rig rig(4, 13, 4096);
+  rig.hosts.pages_per_step = kPagesPerStep;
+  rig.hosts.precopies = true;
+  for (auto& [name, host] : rig.hosts.hosts) {
+    host.self.set_link_mbit(kLinkMbit);
+    rig.create(name + "-small", name, 64);
+    rig.create(name, name, name == "r3h12" ? 320 : 256);
+  }
+  rig.hosts["r3h12"].slowdown = 8;
+  rig.submit(
+      "kind: rolling hosts: 'all' patch_level: 'new' canary_hosts: 0 max_hosts_down: 2 "
+      "mode: hybrid");
+  ASSERT_TRUE(rig.run_until([&] { return rig.host("r3h12").state() == api::draining; }));
+  EXPECT_LT(count_patched(rig), 26U);
+}
+
 // A switch is down for 25 s in every 120, one host is slow, one pair is cut, and one guest dies.
 api::Job roll_through_trouble(Rig& rig, const std::string& spoiled_rack = "") {
   fill(rig);
