@@ -91,7 +91,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [weekend](weekend.md) | what a roll of 6,000 hosts must get past by itself: slow sources, chance deaths and silent racks | in the entry |
 | [end-of-a-roll](end-of-a-roll.md) | how to keep heavy and slow hosts from ending a roll alone | in the entry |
 | [width-of-a-roll](width-of-a-roll.md) | gathering room in a full cell, emptying more hosts than may be down, and when to abort a slow move | [switches](experiments/width-of-a-roll-switches.patch), [slow racks first](experiments/slow-racks-first.patch) |
-| [lost-time-on-shared-links](lost-time-on-shared-links.md) | why guests lost more time on many machines; one move between two hosts, and a pause for each handover | argued |
+| [lost-time-on-shared-links](lost-time-on-shared-links.md) | why guests lost more time on many machines; two cures that were taken out | [a patch](experiments/trials-of-hosts-links.patch) |
 | [width-of-a-link](width-of-a-link.md) | how many pre-copies a link is given, by trial; keeping a roll to its racks | [a model of the large rolls](experiments/large-rolls.patch) |
 | [grey-hosts](grey-hosts.md) | how to plan round slow, flapping, unreachable and refusing hosts | in the entry |
 | [libvirt](libvirt.md) | a real VM is libvirt's domain, and Ferry moves only its RAM; three rules that keep `virsh` from running a second copy | our own launcher: `1594943`; libvirt's post-copy, measured |

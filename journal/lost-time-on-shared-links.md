@@ -4,7 +4,7 @@
 
 **The problem.** In [the third table](where-the-time-goes.md#lost-time-rose-in-real-bytes), a guest of `real-bytes` lost 36 ms instead of 25, and one lost 13 s. The suspects were shared links and the rule of handover.
 
-**The method.** We read the agents' logs of that one run. It had a transport that was not yet merged. The changes below have not been built or run, and **their gains are not yet measured.**
+**The method.** We read the agents' logs of that one run. It had a transport that was not yet merged. The two changes that it chose were later measured, and [taken out](width-of-a-link.md#what-was-kept) together with the trials whose harm they were to cure.
 
 ## Shared links
 Each move is counted by what else was copying 50 ms before its commit. The guest that lost 13 s is left out.

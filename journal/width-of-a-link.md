@@ -24,6 +24,8 @@ One that fails is repeated after 5 s, and then ever more rarely. A guest that wr
 **A wrong first version** began each trial from the number of moves that were under way. After a failed trial those were still that trial's, so each failure doubled them, and a full uplink had twelve. Its first test found that.
 
 ## Hosts' links, slow crossings and slow hosts
+Of what this section and the next describe, only the rules for racks and for slow hosts were kept. [The last section](#what-was-kept) says why.
+
 **What each idle link waited for,** by the records of [the second table](where-the-time-goes.md#the-second-table-after-wider-rolls-and-batched-writes):
 
 - In `real-bytes`, 11 to 16 hosts sent to 13 to 19, nearly all with one move each. A lone move had a median of 1,500 Mbit/s, and a tenth had under 810, where plain TCP had 2,340. So links waited for the slower end of a pair.
@@ -63,7 +65,7 @@ If theft slows all of a host's moves together instead, one seed took 604 s again
 But a guest lost 25 ms on average instead of 14, and the worst 155 ms instead of 27. That is one run each, side by side on a busy machine, and the cause was not traced. More runs must settle it.
 
 ## After the third table
-These follow from [its records](where-the-time-goes.md#the-third-table-after-trials-of-links-and-a-transport-that-is-steered-by-loss). None has been built or run, and **each gain is not yet measured.**
+These follow from [its records](where-the-time-goes.md#the-third-table-after-trials-of-links-and-a-transport-that-is-steered-by-loss). They were written before anything was measured.
 
 | change | why | hoped for |
 | --- | --- | --- |
@@ -87,3 +89,44 @@ Brief moves help only where a guest is copied in 0.15 s, which is 450 MiB at 25 
 | Go on while another cell elects a leader | A safeguard too, since that cell's hosts may be unwell meanwhile. |
 
 So `full-count` should stay above its goal of 99 s, at about 110, and `real-bytes` above its 314. Its slowest source took 355 s by itself, and nothing here makes that one quicker.
+
+## What was kept
+A model that had not written these changes measured each with [a switch](experiments/trials-of-hosts-links-switches.patch), and tried to break them.
+The rules for racks and for slow hosts stay. The others are in [a patch](experiments/trials-of-hosts-links.patch), and a source again starts a further move only if it has shown far more speed.
+
+**In the model,** these are means of seeds 1 to 6, in seconds. One seed differs from the mean by up to a quarter, so a difference of under a tenth shows little.
+
+| change | job | without | with | beside | verdict |
+| --- | --- | --- | --- | --- | --- |
+| a roll keeps to its racks | `full-count` | 138, 135 | 99, 105 | all the others; no trials or brief moves | **kept** |
+| a rack that lags uses others' room | `full-count` | 104, 114 | 99, 105 | the same | **kept** |
+| slow hosts early | `real-bytes` | 464, 670 | 432, 634 | the same | **kept** |
+| trials of hosts' links | `real-bytes` | 634 | 432 | all the others | out: it halts sound rolls |
+| a further move goes to another host | `real-bytes` | 442 | 432 | all the others | out, with the trials |
+| a move is prepared only just ahead | `real-bytes` | 448, 586 | 432, 634 | all the others; no trials or brief moves | out: it costs time without the trials |
+| brief moves overlap | `full-count` | 96 | 99 | all the others | out: no gain |
+
+None of the kept ones raised the moves for each guest. The rows without trials also lack the older rule for a further move, so they flatter the trials.
+
+**On twelve machines** of 8 cores, and four for control, each ran once, in turn, with no faults. The other builds had a transport that was steered by loss, which 0.5 as it was before did not.
+
+| job | build | s | lost time, ms: mean, worst | moves split | cores stolen |
+| --- | --- | --- | --- | --- | --- |
+| a roll of 12 hosts, with a fifth of the guests of `real-bytes`, at half their size | before | 170 | 12.1, 117 | 3 | 3% |
+| | all the changes | 185 | 16.9, 260 | 3 | 5% |
+| | all but the pause at a handover | 145 | 13.4, 218 | 3 | 4% |
+| the same guests, emptied from four hosts onto eight | before | 107 | 14.8, 185 | 3 | 7% |
+| | all the changes | 76 | 10.1, 90 | 6 | 2% |
+| | those that were kept | 80 | 13.0, 269 | 5 | 5% |
+| a fifth of `full-count` | before | **142** | not kept | | |
+| | no trials and no pause | 69 | 75.5, 395 | 28 | 5% |
+| | nor brief moves, nor late preparation | **64** | 69.9, 395 | 9 | 2% |
+
+- **Keeping to the racks halves the job** on real machines too.
+- **The trials' gain is within the noise** at this size, and the pause showed no gain in lost time. Brief moves and late preparation together gained nothing, and split three times as many guests.
+- **The trials make a roll halt on sound firmware.** The lab's rolls have no limit on failed hosts, so none of the tables met the guard that compares a host's speed with that before its patch.
+  With the default guard and a soak of 10 s, the model's `real-bytes` halted for three seeds of four with the changes, and for one without. If theft slows whole hosts, it halted for one seed, and for none.
+  We infer that a host's best rate before its patch is then that of four moves, and its rate while it soaks is a quarter of one source's. A halt costs a weekend far more than the trials save.
+- **The simulator's grey hosts failed** in about a tenth of their seeds. Five of those passed once the trials were off, and we first blamed the trials. But others then failed, until steering by loss was taken out too. The trials were not tried again without it.
+
+Trials should come back only once [that guard](bugs/rolls-uneven-speed-halts-a-roll.md) compares like with like.
