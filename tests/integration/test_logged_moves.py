@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import signal
 import struct
 
 import pytest
@@ -265,3 +266,18 @@ def test_one_with_holes_on_a_host_that_overcommits_moves_by_postcopy_and_does_no
     bed.move(await_movable(vm), **WHOLE).aborts("overcommits")
     assert os.stat(f"/proc/{vm.pid(bed.a)}/fd/4").st_blocks * 512 < 32 << 20
     bed.move(vm).completes()
+
+
+@both_logs
+@with_linux
+def test_a_successor_clears_away_the_log_of_a_ferry_qemu_that_has_crashed(is_ballasted):
+    scene = Scene(is_ballasted)
+    bed, vm, before = scene.bed, scene.vm, scene.settings()
+    vm.await_untied()
+    move, old = scene.move_with_lasting_log(), vm.pid(bed.a)
+    os.kill(old, signal.SIGKILL)
+    vm.await_successor_of(old)
+    scene.abort(move)
+    scene.writes_its_disk()
+    until(lambda: scene.settings() == before, "QEMU's own settings")
+    bed.move(await_its_log(vm), **WHOLE).completes()
