@@ -24,4 +24,16 @@ A VM that ends while it has neither `ferry-qemu` nor agent is shown as lost, eve
 
 **Cost.** Four descriptors in each QEMU, one read of a small file each second, and two system calls before each stop.
 
-**Test.** `crash_of_ferry_qemu_kills_its_vm`, whose `handover` is expected to fail.
+**An independent check,** by a model, on real processes under emulation, at a load of 50 to 250:
+
+| scene | result |
+| --- | --- |
+| A source's `ferry-qemu` is killed before every third command to QEMU 10, in a move by its dirty log; then before every fourth from the log's start, with its agent and libvirtd | 34 kills. Each VM ran on with nothing of the log left and then moved, or had died with its QEMU in the stop |
+| Under a leader, either side or both are killed at a hold point or a random moment, mostly with the agent, libvirtd or both | 46 kills. No two QEMUs of a VM were seen to run together, and none ran while its guest was shown as lost. 35 VMs moved again. 11 were lost, each after its destination's process had been killed |
+| The VM is destroyed, saved, deleted, released, suspended, reverted or stopped by full storage around the crash; 25 crashes in a row; its folder is removed | As documented. QEMU kept no more descriptors |
+| The agent goes back to 0.4, and forward again | QEMU is tied under 0.4, and untied again afterwards |
+
+It changed one rule. A copy that somebody resumes after its commit could have looked as if it were at rest, so the move's record now forbids the untying too. That was found by reading, and no test sets its scene.
+A move that is ordered before the successor has taken over is aborted at its stop too, although it missed nothing. Nothing has run under KVM or AppArmor.
+
+**Test.** `crash_of_ferry_qemu_kills_its_vm`, whose `handover` is expected to fail, and `test_a_successor_clears_away_the_log_of_a_ferry_qemu_that_has_crashed`.

@@ -24,4 +24,6 @@ The guest gets errors from the disk that is gone, and can't move until it is boo
 
 Our first idea of a proof was the disk's write lock. But the destination's QEMU may still hold that, and ours would then be aborted by the first write. So the export asks to write: QEMU refuses that as read-only for a disk that it does not have, and as a conflict with the guest's device for one that it has. If those words ever change, the VM stays stopped.
 
+An independent check, by a model, ran both orders of the disks under QEMU 7.2 and 10, and the VM ran on. It still waits for as long as the read-only disk can't be read at all.
+
 A dropped writable disk still stops the VM. To run it would give the guest errors for every write, and that is its operator's choice: `virsh destroy` and a fresh start lose only its memory.
