@@ -35,8 +35,8 @@ def kill_its_process(bed, vm):
 def check_in_a_handover(bed, vm, disk):
     qemu, move = vm.qemu(), bed.move(vm, mode=MODE.upper())
     bed.reach("handover")
+    kill_its_process(bed, vm)  # first, or it might take the VM back in time
     os.kill(vm.qemu(bed.b), signal.SIGKILL)
-    kill_its_process(bed, vm)
     bed.release()
     move.outcome(bed.a)
     until(lambda: has_ended(qemu) or is_stamped(disk, 1), "its QEMU to end or to run", 60)
