@@ -245,6 +245,7 @@ def test_a_ferry_qemu_that_crashes_in_a_round_leaves_no_bitmap_and_no_limit() ->
     bed = LocalAgents()
     vm = tiny_that_outruns_its_link(bed)
     with bed.in_rounds(vm, bandwidth_mbit=10, may_slow_writes=True) as move:
+        vm.await_untied()
         old = vm.pid(bed.a)
 
         def is_caught_with_its_limit() -> bool:
@@ -257,7 +258,7 @@ def test_a_ferry_qemu_that_crashes_in_a_round_leaves_no_bitmap_and_no_limit() ->
         plain.crash_process(bed, vm)
         move.aborts()
     leaves_nothing_in_qemu(vm)
-    bed.move_disks(vm).completes()
+    bed.move_disks(plain.await_movable(vm)).completes()
 
 
 @pytest.mark.parallel
