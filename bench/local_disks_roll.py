@@ -12,6 +12,7 @@ import json
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from tests.integration.rigs.agents import until
@@ -54,8 +55,6 @@ def _start_database(vm: LinuxVm) -> None:
 def _create(host: Host, number: int) -> LinuxVm:
     name, address = f"db{number}", f"10.200.1.{number + 1}/16"
     vm = LinuxVm({"vm": name}, {}, host, address=address, loads=("ledger",))
-    if not (host.pool_dir / "base").exists():
-        shutil.copy(sandbox.ROOT / "base", host.pool_dir)
     ledger.make_disk(host.pool_dir / name / "ledger", 2 * DATA_MIB, DATA_MIB)
     make_overlay(host.pool_dir / name / "db.qcow2", "../base")
     ferry("vm", "create", name, "--host", host.name, "--domain", _describe(vm, name))
@@ -70,7 +69,9 @@ def _roll(fleet: Deployment) -> dict[str, Any]:
     request = {"kind": "rolling", "hosts": ["r0"], "patch_level": "patched", "soak_s": 0}
     job_id = fleet.api.insist("POST", "/v1/jobs", request)["id"]
     job = lambda: fleet.api.get(f"/v1/jobs/{job_id}") or {}
-    until(lambda: job().get("bytes_done", 0) > DATA_MIB << 18, "the disks to flow")
+    listed = lambda: fleet.api.get(f"/v1/migrations?job={job_id}")["items"]
+    # A leader gives up a move of which it has seen no byte, if its source falls silent.
+    until(lambda: sum(move["bytes_done"] > 0 for move in listed()) >= 2, "two disks to flow")
     reboot = fleet.fault("switch_reboot", "r0")
     time.sleep(REBOOT_S)
     reboot.end()
@@ -86,10 +87,10 @@ def _roll(fleet: Deployment) -> dict[str, Any]:
 
     system.wait_until(patch_and_see, "the roll", 1800, 0.5)
     assert (ended := job())["state"] == "completed", ended
-    moves = fleet.api.get(f"/v1/migrations?job={job_id}")["items"]
+    moves = listed()
     return {
         "moves": len(moves),
-        "aborts": [move["reason"] for move in moves if move["state"] != "completed"],
+        "aborts": [(m["reason"], m["bytes_done"]) for m in moves if m["state"] != "completed"],
         "pauses": sum(move["pauses"] for move in moves),
         "stall_s": ended["stall_s"],
     }
@@ -112,8 +113,12 @@ def _run(mbit: int) -> dict[str, Any]:
     fleet = Deployment(shape, real_vms=True)
     fleet.start()
     os.environ["FERRY_CONFIG"] = str(credentials.CLI_CONFIG)
-    system.run("mke2fs", "-q", "-t", "ext4", str(sandbox.ROOT / "base"), "512M")
-    vms = [_create(fleet.hosts[f"r0h{number % 2}"], number) for number in range(4)]
+    system.run("mke2fs", "-q", "-t", "ext4", str(sandbox.ROOT / "base"), "256M")
+    homes = [fleet.hosts[f"r0h{number % 2}"] for number in range(4)]
+    for host in homes:
+        shutil.copy(sandbox.ROOT / "base", host.pool_dir)
+    with ThreadPoolExecutor() as pool:
+        vms = list(pool.map(_create, homes, range(4)))
     clients = [vm.client for vm in vms if vm.client]
     began = time.time()
     figures = _roll(fleet) | {"total_s": time.time() - began}

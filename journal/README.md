@@ -79,7 +79,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [groups-and-vcpus](groups-and-vcpus.md) | a group is a label; vCPUs are a preference, and a limit if a host has one | argued |
 | [guest-clock](guest-clock.md) | how the guest measures its own waits, and stops quickly | argued |
 | [local-disks](local-disks.md) | rounds of dirty blocks that are synced before the commit, and marks that say which copy is true | argued, and a prototype |
-| [real-disks](real-disks.md) | bitmaps on QEMU's file nodes; a hard link says which file a mark is about; a limit on writes that lapses | argued, and a prototype |
+| [real-disks](real-disks.md) | bitmaps on QEMU's file nodes; a hard link says which file a mark is about; a limit on writes that lapses | argued, and measured under load |
 
 [a patch]: experiments/page-path/README.md
 

@@ -1,6 +1,6 @@
 # Real VMs' local disks: bitmaps on the files, and paths that follow the marks
 
-**State: written, but neither built nor run. Nothing here is yet measured.** Each figure is that of the prototype in [local-disks.md](local-disks.md), which also has the rounds and the marks.
+**State: it works, on QEMU 7.2 and 10. It has been timed only on an overloaded machine.** [local-disks.md](local-disks.md) has the prototype, the rounds and the marks.
 
 ## The problem
 A model's disk is one file of a fixed size, which Ferry made and alone opens. A real VM's are its owner's. They have paths that its XML names, they grow, they share bases with other VMs, and anybody can start a VM from them.
@@ -23,20 +23,35 @@ All were argued.
   Only a policy can allow it, since it is the owner's loss. It is reported beside the stall, because a slowed VM does not stand still.
 - **A device needs a stamp.** A right path and size could be any other VM's volume. The stamp names the move, so an old one is worth nothing.
 
-## To be measured
-`python3 -m bench.local_disks table` has these rows, and `roll` empties hosts through a switch's reboot and reads every confirmed write back.
-`scenarios/disks/main-job-disks.json` is the main job with disks on three guests in ten.
+## What an independent check of the QEMU side found
+The code had never run. Eleven of its twelve tests passed at once, and the twelfth asked for a mode that an enrolled VM lacks under QEMU 7.2's emulator.
 
-| | goal | Ferry | `--copy-storage-all` |
-| --- | --- | --- | --- |
-| sent again after a reset | 16 MiB | not yet measured | not yet measured |
-| resumes after a cut of 60 s | 1 s | not yet measured | not yet measured |
-| longest wait for a write, in a cut | 50 ms | not yet measured | not yet measured |
-| added blackout, also for a sparse 1 TiB | 25 ms | not yet measured | not yet measured |
-| bytes beyond the data | 5% | not yet measured | not yet measured |
-| rate on 10 Gbit/s | 0.9 of the link or the disk | not yet measured | not yet measured |
+| what | how it showed | the change |
+| --- | --- | --- |
+| The successor of a created VM's `ferry-qemu` left its bitmaps and its limit on writes in QEMU for ever. After a revert, a move waited two minutes for bitmaps that were gone | reading | Both start afresh, and clear away all that has Ferry's name |
+| A restart of libvirtd aborted an enrolled VM's copy, and any block job a created one's. The agent's two minutes of patience covered only the lists, and it gave a move up as soon as its VM was called unmovable | a real VM | That patience covers any obstacle, until the memory's copy begins. The stop checks everything again |
+| An enrolled VM was reported before its disks were known, so its first move named none, and was aborted | a roll under Nova | On a host with pools, `ferry-qemu` looks before it first answers |
+| Every destination refused a local disk with `cache='writeback'`, since its early check saw the mode without its source | a real VM | The mode is left out with the source |
+| The wait for a round's list counted as that round's time. Through a busy libvirt a round took 0.7 s, and five such rounds would call any VM unmovable | reading, after a slow run | A real VM's round is timed from its list |
+| Three tests raced their moves to make a cut, a discard or a look, and one needed a busy guest to outrun its link | reading | The destination's `ferry-qemu` is frozen meanwhile, so the rounds go on. A boot sector does the writing |
 
-The blackout is the likeliest miss. The prototype added 20 to 26 ms, and the last reading here also starts and stops the server.
+About 50 further moves and aborts of a Linux VM had the files of both hosts compared at each handover, and its ledger read back at the end. No byte differed, and no bitmap, export, server or limit was left.
+They covered created and enrolled VMs, both modes and both QEMUs; a TPM, an I/O thread, the host's cache and virtlockd; refusals after the commit; kills of `ferry-qemu` while its NBD server was up;
+and, in mid-move, cuts, restarts of libvirtd, snapshots, a commit, a copy, backups, a checkpoint, a resize, a hot-plug, an unplug and a suspension. Tiny VMs covered UEFI, two overlays on one chain, a commit into a base, a revert, a release and loop devices.
+
+**Not mended.**
+- A raw disk that is shrunk and grown back between two looks loses the bits of its tail, by reading. QEMU sends no event for a resize. The owner has destroyed that data, but the destination would have it in place of zeros.
+- The brake on a growing qcow2 image is no job's choice, and is not reported. At a load of 110, an enrolled VM whose every write grew its image made 60 writes a second in short rounds, against 200 before. A created one made 240, against 260.
+  An export of the file's own bitmap would need no merge. But it marks the bitmap busy, and by its source QEMU then aborts if the file grows. That was not tried.
+
+## Figures
+[performance.md](../docs/performance.md#local-disks) has the table. No quiet machine was free, so all ran at a load of 100 to 260.
+
+- The waits for a write miss their goal, and are worse than the peer's. Ferry asks QEMU nothing in a cut. But the figure includes the moment after the heal, when the destination syncs to the guest's own disk. The cause was not found.
+- The added blackout is lost in the noise: -60 and 52 ms. A first, smaller run had 167 ms, against the peer's 74. The last reading needs eight commands of QEMU, so 25 ms is likely to be missed.
+- On 10 Gbit/s, one run at a load of 260 reached 1.0 Gbit/s, and the peer 1.3. That measures only the load.
+- ROLL
+- `scenarios/disks/main-job-disks.json` is the main job with disks on three guests in ten. It has not been run.
 
 ## Left out
 - The Spin model and the simulator know nothing of paths, bases or the late start of QEMU.
