@@ -50,11 +50,11 @@ and, in mid-move, cuts, restarts of libvirtd, snapshots, a commit, a copy, backu
 - The waits for a write miss their goal, and are worse than the peer's. Ferry asks QEMU nothing in a cut. But the figure includes the moment after the heal, when the destination syncs to the guest's own disk. The cause was not found.
 - The added blackout is lost in the noise: -60 and 52 ms. A first, smaller run had 167 ms, against the peer's 74. The last reading needs eight commands of QEMU, so 25 ms is likely to be missed.
 - On 10 Gbit/s, one run at a load of 260 reached 1.0 Gbit/s, and the peer 1.3. That measures only the load.
-- ROLL
+- Two rolls through a switch's reboot of 25 s each moved four VMs, in 46 and 53 s. Redis had answered 11,872 and 8,918 requests, and had every confirmed write after the loss of power. In each, the leader aborted one of the two moves that the reboot had cut.
 - `scenarios/disks/main-job-disks.json` is the main job with disks on three guests in ten. It has not been run.
 
 ## Left out
-- The Spin model and the simulator know nothing of paths, bases or the late start of QEMU.
+- Bases and the late start of QEMU are in neither a Spin model nor the simulator.
 - Several pools for one VM, and a preference for hosts that have its bases.
 - The reuse of an aborted copy. A waiting copy writes to a qcow2 image at its Load, so those blocks would have to be fetched again.
 - The removal of a base that only one VM used, such as its config drive.
