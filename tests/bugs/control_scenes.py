@@ -4,6 +4,7 @@ import subprocess
 
 from fleet import until
 from tests.integration.rigs.control_plane import ControlPlane
+from tests.integration.rigs.programs import ferry
 from tests.lab import sandbox, system
 
 
@@ -16,6 +17,8 @@ class Plane(ControlPlane):
         self.programs = programs or {}
         places = {f"{cell}h{n}": (f"{cell}r0", cell) for cell in cells for n in (0, 1)}
         super().__init__(sandbox.ROOT, places)
+        token = ferry("keys", "token", self.folder, "operator", "--role", "operator")
+        (self.folder / "operator.token").write_text(token.stdout)
         self.__enter__()  # the sandbox ends every process
         for cell in cells:
             self.spawn(

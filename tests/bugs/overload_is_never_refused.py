@@ -2,6 +2,7 @@
 
 A frozen leader holds as many creations as a controller has places for. Further ones must be refused as
 busy, and never be carried out, while a pause, a cancellation and an abort must be let in.
+A deletion by a token that may not delete must get 403 all the same.
 With `gone` the further clients hang up, and the leader is thawed in time for their turn.
 """
 
@@ -37,13 +38,15 @@ def answer_to(client):
 
 
 def overload(plane):
-    """The further creations' names and answers, and the stops' answers. None if a place came free too soon."""
+    """The further creations' names and answers, and those of the stops and the deletion. None if a place came free too soon."""
     plane.wait_until_whole()
     leader = plane.leaders()["a"]["leader"]
     asked = next(name for name in plane.addresses if name != leader)
     holders, further, stoppers, (probe,) = groups = [
         [plane.client(asked, timeout_s=60) for _ in range(count)] for count in (PLACES, 20, 3, 1)
     ]
+    operator = plane.client(asked, "operator", timeout_s=60)
+    groups.append([operator])
     for client in itertools.chain(*groups):
         client.get("/v1/jobs")
 
@@ -57,6 +60,7 @@ def overload(plane):
     names = create(further)
     for client, path in zip(stoppers, STOPS):
         send(client, path, {})
+    operator.connection.request("DELETE", "/v1/vms/any", headers=operator.headers)
     if "gone" in sys.argv:
         while further:
             further.pop().connection.close()
@@ -64,15 +68,18 @@ def overload(plane):
     time.sleep(0 if "gone" in sys.argv else LONGEST_WAIT_S + 0.05)
     was_full = not select.select([client.connection.sock for client in holders], [], [], 0)[0]
     plane.signal(leader, signal.SIGCONT)
-    answers = [list(map(answer_to, group)) for group in (further, stoppers, holders)]
+    answers = [list(map(answer_to, group)) for group in (further, stoppers, [operator], holders)]
     for client in itertools.chain(*groups):
         client.connection.close()
-    return was_full and (asked, names, *answers[:2])
+    return was_full and (asked, names, *answers[:3])
 
 
 def check():
     plane = Plane(["a"])
-    asked, names, refusals, stops = until(lambda: overload(plane), "a full controller", 150)
+    scene = until(lambda: overload(plane), "a full controller", 150)
+    asked, names, refusals, stops, (deletion,) = scene
+    if deletion[0] != 403:
+        return f"an operator's deletion got {deletion}"
     for status, retry_after, answer in refusals:
         if (status, retry_after, answer.get("busy")) != (503, "1", True):
             return f"a creation beyond the controller's places got {status}: {answer}"

@@ -255,7 +255,7 @@ class Enrolment : public std::enable_shared_from_this<Enrolment> {
 }  // namespace
 
 void enrol_domains(const CallPtr& call) {
-  if (!call->may_change(Role::kAdmin)) return;
+  if (!call->may_change()) return;
   auto request = parse_enrol_request(call->request.body);
   if (!request) return call->refuse(400, request.error());
   std::make_shared<Enrolment>(call, std::move(*request))->start();

@@ -18,7 +18,7 @@ Handler list(Question::List* (Question::*kind)());
 
 // subjects.cc: the host, guest or migration that the path names.
 void show_subject(const CallPtr& call);
-Handler order(api::Command::CommandCase kind, int status = 200, Role needed = Role::kOperator);
+Handler order(api::Command::CommandCase kind, int status = 200);
 
 // create_vm.cc
 void create_vm(const CallPtr& call);

@@ -52,7 +52,7 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/hosts/{id}/patched", order(Command::kHostPatched)},
       {"POST", "/v1/hosts/{id}/retry", order(Command::kRetryHost)},
       {"POST", "/v1/hosts/{id}/skip", order(Command::kSkipHost)},
-      {"POST", "/v1/hosts/{id}/declare-dead", order(Command::kDeclareDead, 200, Role::kAdmin)},
+      {"POST", "/v1/hosts/{id}/declare-dead", order(Command::kDeclareDead)},
       {"GET",
        "/v1/vms",
        list(&Question::mutable_vms),
@@ -61,11 +61,11 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/vms", create_vm},
       {"POST", "/v1/enrolments", enrol_domains},
       {"GET", "/v1/vms/{id}", show_subject},
-      {"DELETE", "/v1/vms/{id}", order(Command::kDeleteVm, 202, Role::kAdmin)},
-      {"POST", "/v1/vms/{id}/settle", order(Command::kSettleVm, 200, Role::kAdmin)},
+      {"DELETE", "/v1/vms/{id}", order(Command::kDeleteVm, 202)},
+      {"POST", "/v1/vms/{id}/settle", order(Command::kSettleVm)},
       {"POST", "/v1/vms/{id}/labels", order(Command::kLabelVm)},
       {"POST", "/v1/vms/{id}/release",
-       needing(wire::Feature::kReleases, order(Command::kReleaseVm, 202, Role::kAdmin))},
+       needing(wire::Feature::kReleases, order(Command::kReleaseVm, 202))},
       {"POST", "/v1/vms/{id}/verify", order(Command::kVerifyVm, 202)},
       {"GET",
        "/v1/migrations",
@@ -75,10 +75,9 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/migrations/{id}", show_subject},
       {"POST", "/v1/migrations/{id}/abort", order(Command::kAbortMigration, 202)},
       {"POST", "/v1/migrations/{id}/offer",
-       needing(wire::Feature::kOrchestrators, order(Command::kShowOffer, 200, Role::kAdmin))},
+       needing(wire::Feature::kOrchestrators, order(Command::kShowOffer))},
       {"POST", "/v1/migrations/{id}/approve",
-       needing(wire::Feature::kOrchestrators,
-               order(Command::kApproveMigration, 202, Role::kAdmin))},
+       needing(wire::Feature::kOrchestrators, order(Command::kApproveMigration, 202))},
       {"POST", "/v1/migrations/{id}/refuse",
        needing(wire::Feature::kOrchestrators, order(Command::kRefuseMigration, 202))},
       {"GET",
@@ -102,12 +101,12 @@ const std::vector<Route>& routes() {
   return table;
 }
 
-// What stops work is never held up, since that work may be the overload. A viewer can change
-// nothing, and must not take an operator's place.
-bool waits_its_turn(const Route& route, const User& user) {
+// What stops work is never held up, since that work may be the overload. A user who lacks the role
+// is told so at once, and takes no other's place.
+bool waits_its_turn(const Route& route, const Call& call) {
   const bool stops_work = route.path.ends_with("/pause") || route.path.ends_with("/cancel") ||
                           route.path.ends_with("/abort");
-  return route.method != "GET" && !stops_work && (user.role != Role::kViewer || user.is_host);
+  return route.method != "GET" && !stops_work && call.has_role();
 }
 
 // What stands in the path for "{id}", or "" if the pattern has none.
@@ -201,7 +200,7 @@ void Router::handle(net::HttpRequest request, std::shared_ptr<net::HttpReply> re
     call->is_token_in_doubt = is_token_in_doubt;
     const auto checked = check_parameters(route, *call);
     if (!checked) return call->refuse(400, checked.error());
-    return waits_its_turn(route, *user) ? entrance_.enter(call, route.handler)
+    return waits_its_turn(route, *call) ? entrance_.enter(call, route.handler)
                                         : route.handler(call);
   }
   if (methods.empty()) return reply->send(error_response(404, "there is nothing at " + path));

@@ -173,9 +173,9 @@ void show_subject(const CallPtr& call) {
   });
 }
 
-Handler order(api::Command::CommandCase kind, int status, Role needed) {
+Handler order(api::Command::CommandCase kind, int status) {
   return [=](const CallPtr& call) {
-    if (!call->may_change(needed)) return;
+    if (!call->may_change()) return;
     if (const auto sound = parse_command(kind, call->id, call->request.body); !sound) {
       return call->refuse(400, sound.error());
     }
