@@ -126,7 +126,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [store-restart](store-restart.md) | how a store member comes back with an old or empty disk | argued |
 | [store-in-memory](store-in-memory.md) | etcd works in memory, and the disk has only what has a checksum | in the entry |
 | [control-plane-scale](control-plane-scale.md) | getting the controllers to 6,000 hosts | `738cfb8` |
-| [changes-a-second](changes-a-second.md) | batches of reservations, refusal under overload, claims to names, and audit entries in the cell's write | [a patch](experiments/changes-with-fewer-waits.patch) |
+| [changes-a-second](changes-a-second.md) | batches of reservations, refusal under overload, audit entries in the cell's write, and why claims to names are left out | [fewer waits](experiments/changes-with-fewer-waits.patch), [claims](experiments/name-claims.patch) |
 | [smaller-house](smaller-house.md) | which mechanisms outside the core were removed, and which were kept | argued |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what the fixes of 0.3 cost the main job | `14e2698` and `a0e2bb1` |
 | [cost-of-0.4s-fixes](cost-of-0.4s-fixes.md) | what the fixes of 0.4 cost the main job | `3884011` and `82a0c24` |

@@ -44,38 +44,40 @@ By the code, and not by a profile, these were next:
 2. A lasting key for each name, in the cell's own transaction, would replace the reservation, both searches and the release. It needs a rebuild after restores and upgrades.
 3. Requests by name still ask every cell.
 
-## One write for each change
-**None of this section is measured yet, and it was written without a compiler.** Each step is a commit of its own, so that its gain can be.
+## Fewer writes before the answer
+Four changes were written, and three are kept. The fourth, claims to names, [is left out](#claims-to-names-which-are-left-out).
 
-| a lone creation in 12 cells, counted from the code | writes before the answer | questions to cells, besides clocks |
-| --- | --- | --- |
-| before | 3 in a row, and the release beside the last | 36 |
-| the audit entry goes with the change | 3, the release being the last | 36 |
-| names are claimed | 1 | 13 |
-
-So the first step should show in labels and enrolments, and in creations only with the second. A write and its confirmation take about 18 ms, and the client and three rounds of questions 12 ms.
-That makes 30 ms, and up to 18 more if the cell has a write under way. A label also waits for its host's disk.
+MEASURED
 
 ### The audit entry
 The API gives the leader the entry as it will be if the command succeeds. The leader puts a write's entries under one key outside its records, in the transaction that decides that write.
 Every controller reads those keys with the list of events, and erases them in the transaction that lists them. A read of events does that first.
 - **Not a note that the leader lists later.** A reader would have to ask every cell what it owes, and would fail during any election. Entries of two cells could also change places.
-- **Not one elected appender.** It would add a failover to every read of events. Controllers still race, but no single change waits for that, and each tries about seven times a second.
+- **Not one elected appender.** It would add a failover to every read of events. Controllers still race, but no single change waits for that.
 - A refusal's entry waits up to 0.15 s at its controller, and another controller could list a later change first. So while one waits, that controller answers in the old way.
 - Jobs answer in the old way too. Their outcome is not one cell's to know.
 - An entry may now say `accepted` though its client got 503. That was so before if an answer was lost on its way to the client, and the change is stored in both cases.
 - etcd keeps erased keys in its index for up to a minute, and each read of the prefix walks them: about 30,000 under full load. We don't know what that costs.
 
-### Claims to names
-[The header](../src/core/requests/name_claims.h) has the argument, and [a test](../src/core/requests/name_races_test.cc) races both kinds of request in four cells, with lost messages, lost writes, elections and misread clocks.
-That test models the API's steps. The simulator still has one cell, so the real sequence runs only in `names_race_under_a_failing_store`.
+A review found two faults in its first form, by reading. No run had shown either.
+- A controller could list one of its own events before an entry that a leader had stored earlier: if the event came during a fetch, or if the entries needed two transactions. It now takes only the events that it had before the fetch, and lists them last.
+- An answer used to send its controller's other events along with the entry. Without that, a read just after a change could lack that change's own event for 0.15 s, even with one controller. So an answer still starts the sending, and only does not wait for it.
+
+CHECKED
+
+### Claims to names, which are left out
+[The patch](experiments/name-claims.patch) replaces the reservation with a claim in a leader's memory, which every rival's question ends. A creation then makes one write in place of three, and asks 13 questions in place of 36.
+**It can give a name twice.** A controller that has yet to hear of a new cell does not ask it, and so neither ends a claim there nor finds the guest. A reservation is one key for the whole fleet, so it covers two requests that overlap, whatever cells each knows of.
+Its argument for a fleet that is being upgraded also rests on a bound of 0.1 s for clocks, and its test models the API's steps in place of running them. We found no small change that closes the first gap, and 40,000 VMs already take only a minute.
+
+The older gap remains, and is argued, not seen: if one creation has ended and released its name, a controller that still knows nothing of that cell would not find the guest. The cell must be listed, elected and reached by a host within one heartbeat of that controller.
+
+What the patch's design weighed:
 - **Not a lasting key for each name,** though only that would spare the contests. Hosts are the truth about guests, so a name can appear in a cell by a report, a restore or a host's change of cell, and the keys would be a second truth to rebuild.
   A failed condition in a cell's transaction would also have to undo a creation that the leader has already decided, along with the rest of that write.
 - **Not claiming and contesting in one round.** A contest that comes before the claim would have to leave a mark, and an election loses marks.
 - **No priorities and no release.** We first let the cell with the lower name win, which needs a release on every path that fails, and a time after which a claim yields. Ending any rival's claim needs neither.
 - **The 0.1 s without claims after a search or an election.** We first had the contested cell add that margin. But its next leader may be of 0.4, and would not.
-- It rests on the lease, as the search did: a deposed leader must not answer. It also shares an old gap, which is now a little wider: a controller that has yet to hear of a brand-new cell does not ask it.
-  A reservation covered that while the two requests overlapped. A cell must be listed, elected and reached by a host within one controller's last heartbeat for that to matter.
 
 ### Fewer waits and packets
 A change finds its subject without waiting for the cell's write, since no client sees that answer. A deletion still waits. A host is looked for in its own cell first.
@@ -85,3 +87,10 @@ An enrolment of one host lists only that host, and receipts are spread over the 
 - A creation and a request by a guest's name ask every cell, and so does an enrolment's search for its receipt.
 - Every controller still polls every cell for jobs and status, and keeps every event. With three controllers and 12 cells that is about 150 questions a second, so it was left.
   The news of a held roll travels that way, and one watcher for the fleet would put a failover in its path.
+
+### What is missed
+- **2,000 a second, and 40 ms.** A creation still writes its reservation, its record and its release in a row, and asks every cell three times.
+- **The rows for 24,000 hosts** were not measured again, on one machine or on several. [The last figures](../docs/scale.md#the-control-plane) miss all three: reads took 1 to 2 s at p99, a failover 8 to 11 s, and sound hosts were called unreachable.
+  Nothing here should change them. A list still waits for a write in each of 48 cells, and three controllers of 8 cores were 62 to 79% busy. Six controllers have not been tried at that size.
+- **The simulator still has one cell.** What crosses cells runs only on real processes, as in `names_race_under_a_failing_store`.
+- **`ferry plan`** [takes 49 to 60 s](forecast.md#shares-of-a-budget) for 6,000 hosts that share a budget, against 30.

@@ -121,13 +121,26 @@ The weekend's forecasts are up to 2% longer than at `dcd9738`, though the planne
 A leader that looked only at the hosts that have changed would cure that, and would help real controllers too.
 
 ## Shares of a budget
-**Not yet measured, and written without a compiler.** The aim is 30 s for 6,000 hosts.
+The aim is 30 s for 6,000 hosts. **It is met without a budget, and missed with one.**
 
-Without a budget, the canary's cell ran alone to its very end before the others began, so the 22 s were two cells' time in a row. It now runs alone only until the canary has passed. That should change no forecast.
+Without a budget, the canary's cell ran alone to its very end before the others began, so the 22 s were two cells' time in a row. It now runs alone only until the canary has passed. That changes no forecast.
 
 With a budget, a large roll's cells now [hold shares](../src/core/forecast/budget_shares.h) of the places for a whole step. A cell keeps a place until another waits for it, so most moves cost one plan and no claim.
 A step lasts half the time for which the tightest budget's places would lie idle anyway, and at most 4% of a patch's time. Where a budget sets the pace, steps are as short as before, so that case stays slow.
-We expect forecasts about 1% longer, since a host may wait for part of a step before its first move. To check that, compare `hours` from `bench.control_plane.plan --cells 3` before and after, for each budget.
+A host may wait for part of a step before its first move, so we expected forecasts about 1% longer.
+
+`bench.control_plane.plan --seed 5` on 32 cores, once each. The two slow forecasts of the first row ran beside builds, and then beside the others, so those two times are too long by an unknown amount.
+
+| seconds; CPU seconds; hours forecast | no budget | `one` | `each-service` |
+| --- | --- | --- | --- |
+| before | 33; 179; 41.72 | 149; 374; 41.72 | 190; 424; 41.78 |
+| the canary's cell runs beside the others | 20; 175; 41.72 | | |
+| shares | 25; 179; 41.72 | 60; 297; 41.73 | 49; 293; 41.83 |
+
+Shares change nothing without a budget, so the 20 and 25 s show the noise. With one, about five cores are at work on average, of the twelve that the cells could use. We have no profile of that; the suspect is that each step waits for its slowest cell.
+
+Small fleets differ more. We drew 33 at random, of two or three cells with up to 100 hosts, and budgets from none to a single place. All fitted, and none exceeded a budget that covered every guest.
+Those with a budget were forecast from 2.9% shorter to 2.0% longer than by the code before, and those without from 3.0% shorter to 0.2% longer. That code also had an older dispatch, so the figures are not the shares' alone.
 
 | only argued | why not |
 | --- | --- |

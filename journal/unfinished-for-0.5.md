@@ -6,7 +6,6 @@ Stack them, and build once: six uncompiled features that were stacked so had thr
 
 | patch | what it has | what it lacks, or needs first |
 | --- | --- | --- |
-| [quicker-changes](experiments/unfinished/quicker-changes.patch) | a creation with one write; forecasts of large cells side by side | Not compiled. A controller that knows nothing of a new cell could give a name twice, so that part must not merge as it is |
 | [precompiled-headers](experiments/unfinished/precompiled-headers.patch) | a cold build in 2,931 CPU s, against 4,319, in one run each | Five files fail under `-Werror`, and a second checkout mostly misses ccache |
 | [one-queue](experiments/unfinished/one-queue.patch) | one queue for the suite, by measured cost | A draft with one test. By the recorded costs it saves 8 minutes at most |
 

@@ -8,4 +8,6 @@
 
 **Fix.** [Batches, and a bound on the changes under way](../changes-a-second.md). The rest are refused before they begin.
 
+At first a role was checked only after the line, so an operator's deletion could get `busy` in place of 403. A check of the promises found that (P75), and such a request now skips the line.
+
 **Test.** `overload_is_never_refused`, also with `gone`; `test_cli_busy.py`; and the tests named `Admitting`. `names_race_under_a_failing_store` guards the batches.
