@@ -47,7 +47,15 @@ By the code, and not by a profile, these were next:
 ## Fewer writes before the answer
 Four changes were written, and three are kept. The fourth, claims to names, [is left out](#claims-to-names-which-are-left-out).
 
-MEASURED
+`bench.control_plane.changes --window-s 3 --hosts 240`, in turn, on a machine with about five times as many runnable threads as cores. Each row has the rows above it. Only large differences mean anything.
+
+| | creations a second, 256 clients | enrolments | a lone creation, ms | a lone label, ms |
+| --- | --- | --- | --- | --- |
+| before | 123; 176; 136 | 262; 178; 150 | 202; 247; 232 | 133; 117; 182 |
+| the audit entry goes with the change | 161; 172 | 448; 357 | 192; 187 | 96; 81 |
+| one cell is asked about a host, and finding a subject waits for no write | 182; 94 | 568; 340 | 128; 185 | 71; 67 |
+| questions share a write to the socket | 238; 97 | 710; 257 | 263; 272 | 57; 98 |
+| claims to names (left out) | 423; 332 | 515; 408 | 57; 76 | 57; 66 |
 
 ### The audit entry
 The API gives the leader the entry as it will be if the command succeeds. The leader puts a write's entries under one key outside its records, in the transaction that decides that write.
@@ -63,7 +71,12 @@ A review found two faults in its first form, by reading. No run had shown either
 - A controller could list one of its own events before an entry that a leader had stored earlier: if the event came during a fetch, or if the entries needed two transactions. It now takes only the events that it had before the fetch, and lists them last.
 - An answer used to send its controller's other events along with the entry. Without that, a read just after a change could lack that change's own event for 0.15 s, even with one controller. So an answer still starts the sending, and only does not wait for it.
 
-CHECKED
+It was then tried on real processes:
+- 27 requests to the routes that change hosts, guests and moves were each sent twice, with three roles. The audit trail was the same as before, field for field and in order, apart from ids and times.
+- Twelve clients created, labelled and enrolled in four cells, while controllers were killed or frozen and the store's members were frozen. In three of those runs one controller was of 0.4.
+  Every confirmed request had one entry, which said `accepted`. Those that were answered within 1.4 s were in the order of their answers, and a read just after the answer never lacked its entry.
+- In the first such run, a guest whose client had got 503 had no entry 24 s after the fleet was whole. The 20 s before an `unknown` entry begin again in each term, and cells were still going back to their controllers.
+  That is the likely cause, but the run was not kept. Later runs waited for the trail, which was always whole in the end, once after 27 s and a change of term.
 
 ### Claims to names, which are left out
 [The patch](experiments/name-claims.patch) replaces the reservation with a claim in a leader's memory, which every rival's question ends. A creation then makes one write in place of three, and asks 13 questions in place of 36.
