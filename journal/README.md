@@ -80,6 +80,8 @@ The tables below list every entry. Their last column says where to find the opti
 | [guest-clock](guest-clock.md) | how the guest measures its own waits, and stops quickly | argued |
 | [local-disks](local-disks.md) | rounds of dirty blocks that are synced before the commit, and marks that say which copy is true | argued, and a prototype |
 | [real-disks](real-disks.md) | bitmaps on QEMU's file nodes; a hard link says which file a mark is about; a limit on writes that lapses | argued, and measured under load |
+| [breaking-disks](breaking-disks.md) | when a real VM's file may be at its path, and which guest may settle a mark | faults at each step, and a model |
+| [real-disks](real-disks.md) | bitmaps on QEMU's file nodes; a hard link says which file a mark is about; a limit on writes that lapses | argued, and a prototype |
 
 [a patch]: experiments/page-path/README.md
 
@@ -157,6 +159,7 @@ The tables below list every entry. Their last column says where to find the opti
 | | |
 | --- | --- |
 | [first-working-version](first-working-version.md) | the commit that later ones are measured against |
+| [whole-fleet](whole-fleet.md) | the harder target, and what one roll of a small fleet of that kind shows for each of its lines |
 | [measurements-of-0.2](measurements-of-0.2.md) | that release's targets, every table, and the cause of each miss |
 | [measurements-of-0.3](measurements-of-0.3.md) | the first version's figures, those of commits on the way to 0.3, what the last measurement changed, and the tables that 0.3 published |
 | [measurements-of-0.4](measurements-of-0.4.md) | 0.4 in turn with 0.3: each target's verdict, every run, two last trials, and the final measurement |

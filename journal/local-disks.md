@@ -97,5 +97,5 @@ Each run ended with a loss of power on both hosts, and the marks led to every sa
 ## Twenty thousand seeds
 Two of them failed. In seed 12052 a destination's agent restarted, set aside the copy of a waiting process that had died, and launched the next process on that same copy within the millisecond.
 The simulator then made a second copy for the move, where the real pools fail the move with "its copy of the disks is gone". The simulator now does as they do, and its checks are unchanged.
-By reading, the real agent could still make a second copy, if the first were also erased for room and the agent restarted again before the Load. A move's own opening of its files should never create them.
-In seed 19162 a guest outran its link twice and was rightly called unmovable, which the check "fits nowhere" does not yet know of.
+By reading, the real agent could still make a second copy, if the first were also erased for room and the agent restarted again before the Load. So a move no longer creates a model's files.
+In seed 19162 a guest outran its link twice and was rightly called unmovable, which the check "fits nowhere" did not know of. [breaking-disks.md](breaking-disks.md) has both changes.

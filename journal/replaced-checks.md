@@ -711,3 +711,7 @@ None of these has had an independent check yet.
 ## A guest's rate of writing
 Two tests in `move_meter_test.cc` expected a rate that counted stale copies as watched, which was [the bug](bugs/passes-outrunners-are-split-at-once.md). With the same counts they now expect exactly 111 and 17 pages a second, and not 100 and 10.
 Two new ones compare the rate with a modelled guest's true one. This has not had its independent check.
+
+## The simulator's "fits nowhere", for a disk that outruns its link
+The check objected to any job that gave up on a guest while a host had room. That is wrong for a guest whose disk has outrun two moves (seed 19162 of `--disks`, before real VMs had disks).
+It now passes over such a guest only if two sources really ended their moves for that cause, one of them within ten minutes, and the job gives that reason. Awaiting an independent check.
