@@ -37,7 +37,7 @@ An agent may die between a withdrawal and its note, so a `LEAVING` mark now goes
 
 ## What remains
 - The pools were in memory, so no real VM's unsynced write was ever dropped. Only the models' tests have a pool that drops them.
-- If the destination loses power in a handover, or keeps a refused guest for a dead source, nothing settles the source's copy. It is safe, and an operator must give it its paths back. That happened in about a third of the losses of power.
+- If the destination loses power in a handover, or keeps a refused guest for a dead source, nothing settles the source's copy. It is safe, and an operator must give it its paths back. That happened in 11 of 25 losses of power, nearly all of which were aimed at the handover.
 - Files are at their paths from a host's boot until its agent's first look. No host had both a stale file and the VM's definition then, so libvirt could not have started it. An orchestrator that defines the VM anew could.
 - A base that changes on the source during round 0 aborts the move, if QEMU changed it. But the torn copy stays at its path on the destination.
 - The simulator has no paths.
