@@ -1,15 +1,36 @@
-# A whole guest's move is steered by loss
+# A whole guest's move is not steered by loss
 
 *2027-01-10*
 
 **The problem.** On real machines whose cores are stolen, the pacer had [0.13 to 0.3 of plain TCP's rate](where-the-time-goes.md#what-now-stands-in-the-way), which made the main job's tail. A stall lengthens the round trip, and the pacer takes that for a queue of its own.
 A short queue helps only a split guest, and nearly every guest is whole. But [one lane of TCP](what-the-pacer-is-for.md#on-real-machines) got only 0.55 there, and four lanes would take four flows' share from tenants.
 
-**The choice.** While no guest is split at either host, a move runs under Reno on several lanes, with large fetches, and the lanes share one window. [congestion.md](../docs/internals/congestion.md#steering-by-loss) has the rules.
-Nothing could be deleted, since split guests, capped moves and crowds still need the pacer's other rules.
+**The design.** While no guest is split at either host, a move runs under Reno on several lanes, with large fetches, and the lanes share one window. Nothing could be deleted, since split guests, capped moves and crowds still need the pacer's other rules.
+
+**The choice.** It was [taken out](#why-it-was-taken-out), and is kept as [a patch](experiments/steering-by-loss.patch), together with its stricter rule for lossy links. The changes for [far paths and deep queues](#far-paths-and-deep-queues) stayed in.
+In the older sections below, "kept" means the variant that was chosen for that patch.
 
 [The patch](experiments/precopy-by-loss.patch) has each design as a switch, and [transport_trials.py](experiments/transport_trials.py) has the scenes.
 Figures are from 32 quiet AMD EPYC cores without AVX-512, unless they say otherwise. Each number is one run.
+
+## Why it was taken out
+"A short queue helps only a split guest" was wrong. A whole guest stands still for its last pages and its state, and those wait in whatever queue its neighbours have filled, or are dropped by it.
+No earlier scene had several hosts on one full uplink, which is what a roll has.
+
+Four hosts of 400 Mbit/s were emptied over one uplink of 600, each of two guests of 96 MiB and two of 48. They wrote a quarter of 1,000 and 500 accesses a second. The two sets of programs differed only in whether a move may steer by loss.
+They ran side by side, three times each, on a machine at a load of 90 to 180.
+
+| the uplink's queue | steering | mean lost time, ms | the worst guest's, ms | split, of 16 | the job, s |
+| --- | --- | --- | --- | --- | --- |
+| 5 ms | by the queue | 13, 11, 7 | 67, 19, 15 | 0, 0, 0 | 20.3, 17.5, 17.6 |
+| 5 ms | by loss | 53, 62, 86 | 274, 275, 369 | 1, 4, 4 | 20.7, 18.5, 17.8 |
+| 50 ms | by the queue | 13, 13, 17 | 86, 32, 78 | 0, 0, 0 | 19.8, 18.3, 17.9 |
+| 50 ms | by loss | 108, 102, 92 | 198, 200, 190 | 0, 0, 0 | 18.8, 17.7, 17.8 |
+
+So guests lost six or seven times as much, and the job was no shorter. That fits the rise at full size, from 30 to 56 ms and from 11 split moves to 40, though it does not prove that this design caused it.
+A host could yield for its own handovers, but it can't know of its neighbours'. Steering by loss only where the host's own link is the narrowest would need the queue's measure, which is the pacer again.
+
+Its gains are given up with it: a third of the job's time where many cores are stolen, a sixth of the CPU on slow links, and a fifth of the time at 10 to 48 ms.
 
 ## On real machines
 **The question,** written before the runs. Does a pre-copy on four lanes of TCP reach 0.8 of plain TCP's rate where cores are stolen, and does it still if the four share one window, as they must beside tenants?
