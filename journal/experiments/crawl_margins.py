@@ -10,6 +10,7 @@ demand, which is half of its equal share.
 import math
 import statistics
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 from tests.lab.check import crawl
@@ -18,7 +19,8 @@ from tests.lab.check.recovery import RESUME_LIMIT_S, Recovery, overlap_s
 from tests.lab.records import Records
 
 
-def margins(history, recovery):
+def margins(history: History, recovery: Recovery) -> Iterator[tuple[float, float, str, str, float]]:
+    """For each fault: the margin, the climb, the guest, its source, and when the fault ended."""
     move = recovery.migration
     landed = history.flight(move)[1]
     counts = sorted(
@@ -27,13 +29,13 @@ def margins(history, recovery):
         if "pages_installed" in line
     )
 
-    def pages(time):
+    def pages(time: float) -> float:
         for (t0, p0), (t1, p1) in zip(counts, counts[1:]):
             if t0 <= time < t1:
                 return p0 + (p1 - p0) * (time - t0) / (t1 - t0)
         return counts[-1][1] if time >= counts[-1][0] else 0
 
-    def mbit(began, ended):
+    def mbit(began: float, ended: float) -> float:
         return (pages(ended) - pages(began)) * crawl._PAGE_BITS / 1e6 / (ended - began)
 
     for _, healed in sorted(recovery.disturbed) if counts else []:

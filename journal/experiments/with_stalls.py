@@ -13,12 +13,13 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 STALLED = ("ferry-agent", "ferry-delay-lin")  # the kernel keeps 15 letters of a name
 
 
-def descendants(pid):
+def descendants(pid: int) -> Iterator[tuple[int, str]]:
     with contextlib.suppress(OSError):
         for children in Path(f"/proc/{pid}/task").glob("*/children"):
             for child in map(int, children.read_text().split()):
@@ -26,7 +27,7 @@ def descendants(pid):
                 yield from descendants(child)
 
 
-def find_processes():
+def find_processes() -> None:
     """On a thread of its own, since /proc can take a second to read."""
     while True:
         for pid, name in descendants(lab.pid):
@@ -38,7 +39,8 @@ def find_processes():
 
 longest_s = float(sys.argv[1]) / 1000
 lab = subprocess.Popen(sys.argv[2:])
-turns = {}  # by process: its descriptor, when it next changes, and whether it runs
+# By process: its descriptor, when it next changes, and whether it runs.
+turns: dict[int, tuple[int, float, bool]] = {}
 threading.Thread(target=find_processes, daemon=True).start()
 while lab.poll() is None:
     now = time.monotonic()

@@ -238,6 +238,18 @@ TEST(PacerRate, OnlyRealLossesHoldASlowFlowBack) {
   EXPECT_LT(slowest_of_ten(5s, true), 0.4 * kAmpleRate);
 }
 
+TEST(PacerRate, OneLateRoundDoesNotUndoAClimb) {
+  Host host(39);
+  for (int answer = 0; answer < 20; ++answer) {
+    host.now += from_seconds(kFetchBytes / host.rate());
+    host.answer(40ms);
+  }
+  ASSERT_GE(host.rate(), kAmpleRate);
+  host.now += 400ms;
+  for (int answer = 0; answer < 2; ++answer) host.answer(40ms);
+  EXPECT_GT(host.rate(), 0.8 * kAmpleRate);
+}
+
 // A thin spell has left each lane's TCP a threshold of two or three packets.
 TEST(PacerRate, TcpStartsAfreshOnceAnOverloadIsOver) {
   Host host;
