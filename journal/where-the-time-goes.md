@@ -289,3 +289,51 @@ The gains are estimates from these records. They overlap, and none has been trie
 ## The fourth table, after the later changes to links
 *2027-01-10.* **The questions,** written before the runs. On twelve machines: which of the changes to hosts' links raise or lower a guest's lost time? On one machine no pair of hosts is a bottleneck, so no trial succeeds there.
 At full size: do the changes that followed the third table bring lost time back to the second's, and what do the two jobs then take?
+
+**`full-count` took 119 s and passed. `real-bytes` failed, since it took 541 s and may take 540, but its guests lost half the time that they did in the second table.**
+[The runs on twelve machines](width-of-a-link.md#what-was-kept) came first. So these programs keep a roll to its racks and begin slow hosts early, and have no trials of hosts' links.
+`full-count` still had the transport that was steered by loss. `real-bytes` did not, as that had been taken out meanwhile. Each ran once, with the second table's faults, and with guests that were created through the API.
+These machines had fewer of their cores stolen than those of the earlier tables, which may explain some or all of the gain in `real-bytes`.
+
+| as `./dev lab time` counts | `real-bytes`: second table | third | now | `full-count`: second table | third | now | goal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **the job, s** | 587 | 446 | **541** | 247 | 127 | **119** | twice the limit; 99 |
+| the lab's limit, s | 88 | 86 | 78 | 48 | 52 | 41 | |
+| the job over [the recounted limits](#the-limits-recounted), of 157 and 34 s | 3.7 | 2.8 | **3.4** | | 3.7 | **3.5** | 2 |
+| hosts had begun to empty: half, 90%, last, s | 110, 307, 367 | 93, 270, 295 | 104, 353, 405 | 65, 97, 120 | 38, 83, 117 | 32, 76, 105 | |
+| were empty | 247, 440, 581 | 206, 343, 441 | 270, 454, 536 | 79, 120, 239 | 41, 90, 119 | 35, 79, 111 | |
+| were back | 253, 445, 586 | 213, 349, 446 | 276, 460, 541 | 86, 128, 245 | 48, 97, 125 | 42, 87, 117 | |
+| the tail | 24% | 22% | 82 s, 15% | 50% | 24% | 32 s, **28%** | 15% in `full-count` |
+| moves for each guest; aborted | 1.17; 5.6% | 1.16; 0.3% | 1.16; **2.9%** | 1.12; 1.0% | 1.10; 0.1% | 1.10; 2 of 43,970 | no more; 2% |
+| one move, s: median, slowest 1% | 10.3, 97 | 12.7, 172 | 13.1, 82 | 0.99, 20 | 0.50, 25 | 0.36, 3.2 | |
+| its Mbit/s while it copies: median, slowest 10% | 1,342, 456 | 1,302, 534 | 946, 534 | 431, 52 | 2,188, 489 | 3,477, 924 | |
+| **lost time, s: mean, slowest 1%, worst** | 0.030, 0.12, 2.8 | 0.056, 0.44, 13.0 | **0.016, 0.10, 0.49** | 0.078, 0.29, 2.2 | 0.072, 0.27, 0.71 | **0.070, 0.27, 0.62** | no more |
+| moves copying at once, mean | 13.2 | 16.5 | 13.4 | 172 | 69 | 38 | |
+| up to the 90%, hosts emptying at once | 15.1 | 14.2 | 14.9 | 745 | 340 | 230 | |
+| they were sending | 85% | 87% | 86% | 44% | 24% | 20% | |
+| had a move prepared, and not released | 12% | 12% | 11% | 30% | 32% | 27% | |
+| waited for a destination to reserve, or for the leader | 0% | 0% | 0% | 8% | 27% | 41% | |
+| had no move ordered | 3% | 1% | 3% | 17% | 15% | 12% | |
+| their cores: computing, kernel, disk, idle | 4, 11, 0, 67% | 4, 11, 0, 68% | 3, 8, 0, 79% | 13, 25, 0, 40% | 12, 23, 1, 45% | 11, 21, 1, 56% | |
+| stolen | 19% | 17% | **10%** | 21% | 19% | **11%** | |
+| the five promises | one unchecked | held | held | held | held | held | |
+
+Every guest was replayed, and neither run had a false pause. Neither fault caught a split guest, so no resume was timed. The recounted limits are the third table's, and were not counted again for these machines.
+
+### Why the last ones were last
+- **`full-count`.** The last five hosts were of one rack, on a machine that lost 56 to 58% of its cores. They began at 78 to 82 s, just after the cut's hold, and took about 30 s each.
+- **`real-bytes`.** The last five were all among the fullest hosts, and began at 276 to 405 s. The last sent 954 Mbit/s, with 39% of its cores stolen. Its patch ended 1.4 s after the limit.
+
+### What now stands in the way
+| job | what | the measurement |
+| --- | --- | --- |
+| `real-bytes` | Each source sends about one move, at well under plain TCP's rate | The median move had 946 Mbit/s, and the cores were 79% idle. More moves at once gained a quarter in the third table, at a cost in lost time |
+| | The free room lets only 15 hosts empty at once | 14.9 did, as in every table |
+| `full-count` | The hold during the cut, which is a safeguard | It lasts 25 s, and the goal is missed by 20. With no faults, a fifth of this fleet took 64 s |
+| | Round trips through the leader | Emptying hosts sent for a fifth of their time. [Overlapping brief moves](width-of-a-link.md#what-was-kept) gained nothing |
+| | One slow machine | Its rack made the tail |
+| both | [The guard against slow firmware](bugs/rolls-uneven-speed-halts-a-roll.md) | The lab turns it off. In the model it halts many such rolls of sound firmware |
+
+**The other goals.** The full cell's forecast is 13.6 hours, against a goal of 14, and 26.9 at 97% full. `weekend.json` takes 38.9 hours, which its window sets.
+A roll of 30 hosts that are 90% full took 147 s in one run on an overloaded machine. It took [130 s on a quiet one](width-of-a-roll.md#on-a-quiet-machine) before these changes, and its goal is 143.
+`main-job` was not timed again. Its 16 hosts are no large roll, so these changes leave it at about 77 s, against a goal of 55.
