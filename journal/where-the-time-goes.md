@@ -322,18 +322,18 @@ Every guest was replayed, and neither run had a false pause. Neither fault caugh
 
 ### Why the last ones were last
 - **`full-count`.** The last five hosts were of one rack, on a machine that lost 56 to 58% of its cores. They began at 78 to 82 s, just after the cut's hold, and took about 30 s each.
-- **`real-bytes`.** The last five were all among the fullest hosts, and began at 276 to 405 s. The last sent 954 Mbit/s, with 39% of its cores stolen. Its patch ended 1.4 s after the limit.
+- **`real-bytes`.** The last five were all among the fullest hosts, and began at 276 to 405 s. The last sent 954 Mbit/s, with 39% of its cores stolen. Its patch ended 1.4 s after the limit. All 22 aborts were for a quicker host.
 
 ### What now stands in the way
 | job | what | the measurement |
 | --- | --- | --- |
-| `real-bytes` | Each source sends about one move, at well under plain TCP's rate | The median move had 946 Mbit/s, and the cores were 79% idle. More moves at once gained a quarter in the third table, at a cost in lost time |
+| `real-bytes` | Each source sends about one move, at well under plain TCP's rate | The median move had 946 Mbit/s, a machine 2,781 by plain TCP, and the cores were 79% idle. The third table had more moves at once and another transport, and was quicker, at a cost in lost time |
 | | The free room lets only 15 hosts empty at once | 14.9 did, as in every table |
 | `full-count` | The hold during the cut, which is a safeguard | It lasts 25 s, and the goal is missed by 20. With no faults, a fifth of this fleet took 64 s |
 | | Round trips through the leader | Emptying hosts sent for a fifth of their time. [Overlapping brief moves](width-of-a-link.md#what-was-kept) gained nothing |
 | | One slow machine | Its rack made the tail |
 | both | [The guard against slow firmware](bugs/rolls-uneven-speed-halts-a-roll.md) | The lab turns it off. In the model it halts many such rolls of sound firmware |
 
-**The other goals.** The full cell's forecast is 13.6 hours, against a goal of 14, and 26.9 at 97% full. `weekend.json` takes 38.9 hours, which its window sets.
+**The other goals.** The full cell's forecast is 13.6 hours, against a goal of 14, and 26.9 at 97% full. `weekend.json` takes 38.9 hours with these changes and without, since its window sets the pace.
 A roll of 30 hosts that are 90% full took 147 s in one run on an overloaded machine. It took [130 s on a quiet one](width-of-a-roll.md#on-a-quiet-machine) before these changes, and its goal is 143.
-`main-job` was not timed again. Its 16 hosts are no large roll, so these changes leave it at about 77 s, against a goal of 55.
+`main-job` was not timed again at its own size. Its 16 hosts are no large roll, so we expect it to stay at about 77 s, against a goal of 55. At a quarter of its sizes and rates it took 76 s, in one run.

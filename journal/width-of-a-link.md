@@ -101,14 +101,14 @@ The rules for racks and for slow hosts stay. The others are in [a patch](experim
 | a roll keeps to its racks | `full-count` | 138, 135 | 99, 105 | all the others; no trials or brief moves | **kept** |
 | a rack that lags uses others' room | `full-count` | 104, 114 | 99, 105 | the same | **kept** |
 | slow hosts early | `real-bytes` | 464, 670 | 432, 634 | the same | **kept** |
-| trials of hosts' links | `real-bytes` | 634 | 432 | all the others | out: it halts sound rolls |
+| trials of hosts' links | `real-bytes` | 634 | 432 | all the others | out: not shown to keep lost time |
 | a further move goes to another host | `real-bytes` | 442 | 432 | all the others | out, with the trials |
 | a move is prepared only just ahead | `real-bytes` | 448, 586 | 432, 634 | all the others; no trials or brief moves | out: it costs time without the trials |
 | brief moves overlap | `full-count` | 96 | 99 | all the others | out: no gain |
 
 None of the kept ones raised the moves for each guest. The rows without trials also lack the older rule for a further move, so they flatter the trials.
 
-**On twelve machines** of 8 cores, and four for control, each ran once, in turn, with no faults. The other builds had a transport that was steered by loss, which 0.5 as it was before did not.
+**On twelve machines** of 8 cores, and four for control, each ran once, in turn, with no faults. Every build but "before" also had a transport that was steered by loss.
 
 | job | build | s | lost time, ms: mean, worst | moves split | cores stolen |
 | --- | --- | --- | --- | --- | --- |
@@ -124,9 +124,10 @@ None of the kept ones raised the moves for each guest. The rows without trials a
 
 - **Keeping to the racks halves the job** on real machines too.
 - **The trials' gain is within the noise** at this size, and the pause showed no gain in lost time. Brief moves and late preparation together gained nothing, and split three times as many guests.
-- **The trials make a roll halt on sound firmware.** The lab's rolls have no limit on failed hosts, so none of the tables met the guard that compares a host's speed with that before its patch.
-  With the default guard and a soak of 10 s, the model's `real-bytes` halted for three seeds of four with the changes, and for one without. If theft slows whole hosts, it halted for one seed, and for none.
-  We infer that a host's best rate before its patch is then that of four moves, and its rate while it soaks is a quarter of one source's. A halt costs a weekend far more than the trials save.
-- **The simulator's grey hosts failed** in about a tenth of their seeds. Five of those passed once the trials were off, and we first blamed the trials. But others then failed, until steering by loss was taken out too. The trials were not tried again without it.
+- **A wrong guess: that the trials make rolls halt on sound firmware.** The lab's rolls have no limit on failed hosts, so no table has met [the guard against slow firmware](bugs/rolls-uneven-speed-halts-a-roll.md).
+  With that guard and a soak of 10 s, the model's `real-bytes` halted for three of the first four seeds with all the changes, and for one with none. We took the trials out partly for that.
+  But of ten seeds, four halted with all the changes, five with none, and two with those that were kept. So the guard halts such rolls either way.
+- **The simulator's grey hosts failed** in about a tenth of their seeds. Five of those passed once the trials were off, and we first blamed the trials. But others then failed, until steering by loss was taken out too.
 
-Trials should come back only once [that guard](bugs/rolls-uneven-speed-halts-a-roll.md) compares like with like.
+**So the trials are out as unproven, and not as shown to be bad.** The only run at full size that had them raised lost time, and it had that transport too. Without both, `real-bytes` [lost less time than ever, and took 95 s longer](where-the-time-goes.md#the-fourth-table-after-the-later-changes-to-links).
+They need a run at full size with today's transport.

@@ -5,7 +5,7 @@
 **Found by.** [Rolls of uneven hosts](../width-of-a-roll.md#aborts), under fake time.
 
 **How it showed.** With speeds that vary up to ninefold in spells, two of six rolls halted because a patched host was "much slower than before". One source at a twentieth of its speed halted one of three rolls, which blamed a sound host.
-In [the model of the large rolls](../experiments/large-rolls.patch), with the default guard, one of four rolls of 60 uneven hosts halted. So did four of four in which a move between racks had a fifth of the rate of one inside a rack, or less, with or without the rule that keeps a roll to its racks.
+In [the model of the large rolls](../experiments/large-rolls.patch), with the default guard, two of ten rolls of 60 uneven hosts halted, and five of ten before slow hosts were begun early. So did four of four in which a move between racks had a fifth of the rate of one inside a rack, or less, with or without the rule that keeps a roll to its racks.
 The lab's rolls set no limit on failed hosts, so no run on many machines has met this guard.
 No guest is harmed, and an operator can retry the host.
 
