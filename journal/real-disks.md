@@ -50,7 +50,8 @@ and, in mid-move, cuts, restarts of libvirtd, snapshots, a commit, a copy, backu
 - The waits for a write miss their goal, and are worse than the peer's. Ferry asks QEMU nothing in a cut. But the figure includes the moment after the heal, when the destination syncs to the guest's own disk. The cause was not found.
 - The added blackout is lost in the noise: -60 and 52 ms. A first, smaller run had 167 ms, against the peer's 74. The last reading needs eight commands of QEMU, so 25 ms is likely to be missed.
 - On 10 Gbit/s, one run at a load of 260 reached 1.0 Gbit/s, and the peer 1.3. That measures only the load.
-- Two rolls through a switch's reboot of 25 s each moved four VMs, in 46 and 53 s. Redis had answered 11,872 and 8,918 requests, and had every confirmed write after the loss of power. In each, the leader aborted one of the two moves that the reboot had cut.
+- Four rolls through a switch's reboot of 25 s each moved four VMs, in 45 to 53 s. Redis had answered 2,573 to 11,872 requests, and had every confirmed write after the loss of power.
+  The leader aborted four moves in all, and made them again. The two that were looked into had yet to report a byte when their source fell silent.
 - `scenarios/disks/main-job-disks.json` is the main job with disks on three guests in ten. It has not been run.
 
 ## Left out
