@@ -66,6 +66,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [when-to-hand-over](when-to-hand-over.md) | one rule ends a pre-copy: waiting must save the guest 50 ms a second | fixed shares and counts; looser ones |
 | [turns-for-writers](turns-for-writers.md) | how the leader learns which guests write fast, and keeps their moves from crowding each other out | argued |
 | [owners-limits](owners-limits.md) | how a policy keeps a guest from being split, or from losing more than so long | argued |
+| [changed-blocks](changed-blocks.md) | what it gains to send only a page's changed blocks, which is not merged | [a patch](experiments/changed-blocks.patch) |
 | [fitted-guests](fitted-guests.md) | how the model guest imitates PostgreSQL, Redis, memcached and a JVM, and the forecast's rate of writing | in the entry |
 | [last-passes](last-passes.md) | nothing is protected during a hold; an outrunner's link stays busy until its handover; the floors of a guest's lost time | [a patch](experiments/last-passes-first-trial.patch) |
 | [cost-of-a-fetch](cost-of-a-fetch.md) | why larger fetches delay a neighbour; less work under the lock in a blackout; the limit that each missed target has reached | [a patch](experiments/cost-of-a-fetch.patch) |

@@ -5,7 +5,7 @@
 On a sound uplink of 1.2 links they lost 0.6 s. A host's own moves [already took turns](../src/core/transport/turns.h), but no host sees another's.
 Guests that outrun their links are split for half of their moves, so one reboot of a switch could freeze a whole rack of them.
 
-The thresholds are reasoned. The last two sections have [the first runs](#what-the-first-runs-showed), and [those on quiet cores](#on-quiet-cores).
+The thresholds are reasoned. Later sections have [the first runs](#what-the-first-runs-showed), [those on quiet cores](#on-quiet-cores), and [the cure](#half-at-once) of what those found.
 
 ## The design
 **One rule for every link.** A move needs twice what its guest writes, but no more than it would get alone. Moves may share a link while each keeps four fifths of its need. So there is no class of heavy writers: ten guests at 10% are held to it too.
@@ -26,7 +26,7 @@ It keeps the highest report, since the mean falls as slow passes saturate, and s
 | the order's `wait` | argued: it is recorded, so moves would stand still while a cell has no leader, and a held move still fills its link |
 | an order that lapses in 5 s, and sending only in the host's openings | chosen |
 | one split at a time behind a switch | argued: a rack of 40 such hosts could take twenty times as long, and the sum of their risks would be the same |
-| half at a time | chosen: it costs such a rack at most twice the time |
+| half at a time | chosen, for [a few waves](#half-at-once) in place of one |
 
 ## What it should cost
 - A move that yields still sends for a fifth of the time, for promise 4. So with four moves the one whose turn it is gets 85% of the uplink.
@@ -59,3 +59,36 @@ Two faults were found:
 - **One of those twelve guests was split,** for 0.3 s, and lost 0.21 s. It was stopped after four further passes, where the others made nine to thirteen. Its last pass had 1,650 pages, but 2,802 were left at the stop, and they came late. Why its passes ended so soon was not found.
 - **In `flap`** the job took 72 s, and not the 117 s of the busy machine. But **more than half of its guests were split at once:** two, four and three of the four, in the three runs, each for about 0.6 s.
   They write 0.95 of what their links claim, and a guest awaits its split from 0.9 on. The likely cause, which was not shown, is that a rate which is learnt from a pass understates the writes. No outage fell there, since the flaps had ended nine seconds before.
+
+## Half at once
+That guess was right: the guests wrote 119 MB/s, and their sources reported 41 to 43. [The bug's file](bugs/passes-outrunners-are-split-at-once.md) has the three causes.
+
+| choice | verdict |
+| --- | --- |
+| only lower the threshold | argued: after outages the rate was a third of the truth, and a longer one makes it smaller still |
+| every split asks its leader first | argued: it needs no estimate, but each split would wait for a leader, and the orders would change |
+| divide by the good copies, and take a second mean that leaves out the times in which the move stood | chosen: 103 to 117 MB/s were reported, and a modelled guest's rate is right within 5% through outages of 60 s |
+
+**The truer rates showed two more faults.** An uplink passed for narrow, so that even the moves whose turn it was had to yield. Both were then reproduced under fake time.
+
+- A move that awaits its split rests between passes, and that counted as a shortfall of the uplink.
+- So did the first second of an outage, before the leader had heard of it. A lower rate now counts only once more pages have crossed, with no gap.
+
+The runs are [the last series](when-to-hand-over.md#the-last-series), from its most disturbed round to its quietest. Each case has four guests behind one switch.
+
+| case | most split at once | lost, s | job, s |
+| --- | --- | --- | --- |
+| flap, before | 2, 4, 3 | 0.38, 0.32, 0.32 | 72 |
+| flap | 1, 1, 2 | 1.34, 0.51, 0.57 | 119, 90, 90 |
+| 192 MiB at k = 1.3, 0.9 and 1.6; down for 6 s in every 9 | 1, 1, 2 | 0.95, 0.18, 0.54 | 68, 50, 51 |
+| 384 MiB at k = 0.85, 0.9 and 1; no fault | 1, 1, 2 | 0.63, 0.39, 0.30 | 62, 50, 24 |
+
+Five more such runs, on a machine with four times more work than cores, never had two split at once.
+
+**The promise costs `flap`'s job 18 s.** Half is counted among the moves that are still under way, so four guests go as two, one and one, and each needs a few passes after its hold. Its guests also lost more than before, which may be the disturbed machine's doing. That was not told apart.
+
+**What the rule still can't see**
+- A guest that is split though it writes under 0.8 of what its links claim, as on a long path, or on a link that one move can't fill.
+- One that writes some thirty times as fast as its link, by arithmetic. It is handed over before a quarter of its first pass.
+- A move that has not heard its leader for 5 s goes on, as promised. So just after a switch's reboot only the source's own wait for calm holds it, until the next order.
+- A rate rests on as few as 512 samples, and the leader keeps the highest. A guest at k = 0.7 may therefore be held too, which costs only time.

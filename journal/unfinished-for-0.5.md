@@ -31,7 +31,7 @@ At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between pa
 - The main job in post-copy has not regressed. Three runs in turn stalled 1.15, 0.67 and 0.68 s a guest, against 0.98, 1.52 and 1.07 at 3ba5b251.
 - Letting guests go whole on long paths saved no lost time. [Its patch](experiments/whole-on-long-paths.patch) applies to bb60a85d.
 - One of nine real rolls ended with "no patched host carried guests", with a soak of 2 s and a load of 300. Seven more tries did not repeat it.
-- The documents' figures for `outrunner` and `big-guest` predate the rule for the handover.
+- To send only a page's changed blocks lets the fitted Redis and memcached go whole. [A prototype](changed-blocks.md) measures that, and lacks the check that promise 2 needs.
 - Under KVM, the log of a first move has had only 23 exact copies checked, against 325 under QEMU 10's emulator. `./dev stock` [has not passed with it](stock-hosts.md#debian-12-with-qemus-dirty-log).
 - When hosts' speeds vary in spells, 2 or 3 rolls of 6 under fake time halt as "much slower than before", on sound firmware. A source at a twentieth of its speed once had a sound host blamed. 3ba5b251 does the first too.
 - Since long round trips are left to TCP, a lone move beside tenants that come and go in a deep queue took 4.2 times its share, where it took 1.8. A split guest lost 28 s after such tenants left, where it lost 24. Each is one run.

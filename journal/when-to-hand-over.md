@@ -160,7 +160,67 @@ That draft also allowed a nearly whole guest three more short passes, with no su
 | median | 5.3 | 5.4 | 76.4 | 76.4 | 4.94 | 5.03 | | |
 
 Each new median lies within the old range. The first three seeds alone would have shown 5% more CPU, and the last three 4% less. In the worst run, the machine's own host took 1.3 of its cores.
-One of the 372 new moves was split, and none of the 373 old ones. The outrunner and the other large guests have still not been run.
+One of the 372 new moves was split, and none of the 373 old ones.
+
+## The last series
+It ran on fcfe991 with [the hosts' trials](width-of-a-link.md) taken out, and with [the mended turns](turns-for-writers.md#half-at-once). Seeds 93301 to 93303 were new. Eight labs ran side by side, on four cores each, and every run held.
+**The machine's own host took ten of its cores in the first round, five in the second, and one in the third.** So only the third is near to the quiet figures above, and the others show what a want of CPU does.
+
+| case | lost, s | goal | job in the third round, s |
+| --- | --- | --- | --- |
+| brownout | 0.065, 0.017, 0.019 | 0.1, met | 35.5 |
+| shared-uplink | 0.107, 0.064, 0.017; one guest of twelve was split | 0.1, met by the median | 32.3 |
+| flap | 1.34, 0.51, 0.57 | 2, met | 90.2 |
+| hung-receiver | 0.005, 0.007, 0.005 | 0.1, met | 24.3 |
+| three-quarters | 2.07 and 1.12, split; 0.082 | 0.1, **met only with quiet cores** | 19.0 |
+| twice | 7.6, 7.1, 3.38 | 3.4, **missed** | 15.1 |
+| rtt10 | 0.42, split; 0.075, 0.093 | 0.06, **missed** | 15.4 |
+| rtt50 | 0.45, 0.34, 0.44 | 0.3, **missed** | 18.0 |
+
+These guests should all go whole. Their rates of writing differ from round to round.
+
+| guests | k | lost, s | split |
+| --- | --- | --- | --- |
+| two busy and four calm ones on one host | 0.45, 0.55, 0.65 | 0.068, 0.029, 0.011 | 1, 0, 0 of 6 |
+| three busy and nine calm ones on three hosts, behind two links' worth of uplink | 0.6, 0.4, 0.5 | 0.112, 0.015, 0.008 | 3, 0, 0 of 12 |
+| four of 384 MiB behind one switch | 0.6, 0.65, 0.7 | 0.131, 0.253, 0.051 | 1, 2, 0 of 4 |
+| one of 1.5 GiB on 2.5 Gbit/s | 0.5, 0.6, 0.7 | 0.133, 0.064, 0.112 | none |
+
+None was split in the quiet round. A host that is short of CPU is a slower link, and the rule takes one that has been so from the start for usual. [The fitted guests](changed-blocks.md) lost about what they did before.
+
+**The large guests** had the machine to themselves, by `./dev bench big-guest outrunner --systems hybrid`. Their first round lost five cores, and the others none.
+
+| case | lost, s | before the rule | job, s | sent, over the data |
+| --- | --- | --- | --- | --- |
+| big-guest | 0.57, split; 0.131, 0.158 | 0.104 to 0.185 | 29.8, 16.3, 17.2 | 1.24, 1.18, 1.19 |
+| outrunner | 1.87, 1.71, 1.63 | 1.56 to 2.0 | 56.1, 24.2, 24.4 | **2.40**, 1.77, 1.95, where the target is 2 |
+
+## Round trips
+| | what crosses the path | round trips | the least |
+| --- | --- | --- | --- |
+| between two passes | Ready, Again, a fetch of the stale list, that list, a fetch, the first page | 3 | 0, if passes overlapped |
+| a whole handover's stop | the residue's list, a fetch, the pages, Ready, Start | 2.5 | 1.5: the pages and a ping, its pong, Start |
+| a split's stop | a ping, its pong, Start | 1.5 | the same, while the path must be proved |
+
+The count fits the blackouts. At 10 ms, 821 pages take 28 ms and the round trips 25, and the stop took 57. At 50 ms a split's stop takes 75 ms by this count, and took 80 to 87.
+The passes level off at what the guest writes in their idle round trips, over 1 - k. That is 580 pages at 10 ms and 2,900 at 50. They end a pass or two short of it, at about 800 and 4,400.
+
+[A trial](experiments/list-with-the-order.patch) sends the stale list with the order for a pass, which saves one of the three. It ran beside the plain code in the same rounds.
+
+| case | the last pass, pages | with the trial | lost, s | with the trial |
+| --- | --- | --- | --- | --- |
+| rtt10 | 3,215, 775, 854 | 2,913, 567, 625 | 0.42, 0.075, 0.093 | 0.52, 0.066, 0.077 |
+| rtt50 | 4,912, 4,368, 5,792 | 3,185, 3,314, 4,174 | 0.45, 0.34, 0.44 | 0.77, 0.37, 0.44 |
+
+**It is not merged.** The rest shrinks by a quarter, but neither goal is met, and at 50 ms one more protected pass costs the guest what the smaller rest saves. It also borrows `Residue`, whose Ready does not ask the waiting copy.
+At 10 ms the goal needs the source to push the residue too, which by the count saves 10 ms more. At 50 ms even the least stop leaves only 25 of its 100 ms for pages, so that guest is split in any design that proves its path.
+Both cures end the rule that only the destination asks for pages, on which promise 2's clearing of dirty bits rests.
+
+## Where the work stands
+- **Met on quiet cores:** brownout, shared-uplink, flap, hung-receiver and three-quarters.
+- **Missed:** twice, at 2.9 to 3.9 s against 3.4; rtt10, at 0.07 to 0.09 against 0.06; and rtt50, at 0.34 to 0.44 against 0.3.
+- **No move with [an unreadable page](bugs/passes-unreadable-page.md) completes,** so a reproducer that demands that still fails. Its guest was unmovable and unharmed in three runs of four. In the fourth it had been handed over, and was reported lost with just that page missing.
+- **[Changed blocks](changed-blocks.md)** are a prototype only.
 
 ## Wrong guesses
 - **That congestion is always worth waiting out.** The simulator's source that is slow for good (seed 1600) made 14 passes on a link that never changed. A hindrance that slows no pass is now awaited only for as long as the split would last. The tables above predate that. Afterwards one run of the brownout lost 0.023 s, and one of the shared uplink 0.027 s.
