@@ -220,6 +220,8 @@ Both cures end the rule that only the destination asks for pages, on which promi
 - **Met on quiet cores:** brownout, shared-uplink, flap, hung-receiver and three-quarters.
 - **Missed:** twice, at 2.9 to 3.9 s against 3.4; rtt10, at 0.07 to 0.09 against 0.06; and rtt50, at 0.34 to 0.44 against 0.3.
 - **No move with [an unreadable page](bugs/passes-unreadable-page.md) completes,** so a reproducer that demands that still fails. Its guest was unmovable and unharmed in three runs of four. In the fourth it had been handed over, and was reported lost with just that page missing.
+- **One calm guest of 32 MiB [was split](whole-fleet.md) after a third of its first pass.** By reading, a sample counts a page as stale while its answer still waits in a lane, since it has no digest yet.
+  Its copy of a disk may have left it a window that was large beside its memory. That is not shown. The cure would be to leave such pages out of a sample.
 - **[Changed blocks](changed-blocks.md)** are a prototype only.
 
 ## Wrong guesses
