@@ -25,7 +25,7 @@ An independent check kept it out. A patient move made its job look stuck, since 
 At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between passes, and one changed test was weaker. The patch above is the second try.
 
 ## Leads
-- [Trials of hosts' links](width-of-a-link.md#what-was-kept) are kept as a patch. They may shorten `real-bytes` by a fifth, and need a run at full size to show that they keep lost time.
+- [Trials of hosts' links](width-of-a-link.md#what-was-kept) are kept as a patch. They may shorten `real-bytes` by a fifth. They fail one in a hundred of the simulator's grey seeds, and have not been shown to keep lost time at full size.
 - One of about 10,000 fresh seeds of the simulator failed its check of a bad patch, with the rules for links on or off. A patched host fell silent while its unpatched neighbour was on the fallback network.
   By reading, the leader then excused it for 5 s as an outage of its rack. The checker did not, as that neighbour was back 0.8 s before the host counted as unreachable. Which is right is not settled.
 - The main job in post-copy has not regressed. Three runs in turn stalled 1.15, 0.67 and 0.68 s a guest, against 0.98, 1.52 and 1.07 at 3ba5b251.

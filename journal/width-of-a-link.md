@@ -101,7 +101,7 @@ The rules for racks and for slow hosts stay. The others are in [a patch](experim
 | a roll keeps to its racks | `full-count` | 138, 135 | 99, 105 | all the others; no trials or brief moves | **kept** |
 | a rack that lags uses others' room | `full-count` | 104, 114 | 99, 105 | the same | **kept** |
 | slow hosts early | `real-bytes` | 464, 670 | 432, 634 | the same | **kept** |
-| trials of hosts' links | `real-bytes` | 634 | 432 | all the others | out: not shown to keep lost time |
+| trials of hosts' links | `real-bytes` | 634 | 432 | all the others | out: it fails with grey hosts, and may raise lost time |
 | a further move goes to another host | `real-bytes` | 442 | 432 | all the others | out, with the trials |
 | a move is prepared only just ahead | `real-bytes` | 448, 586 | 432, 634 | all the others; no trials or brief moves | out: it costs time without the trials |
 | brief moves overlap | `full-count` | 96 | 99 | all the others | out: no gain |
@@ -128,6 +128,7 @@ None of the kept ones raised the moves for each guest. The rows without trials a
   With that guard and a soak of 10 s, the model's `real-bytes` halted for three of the first four seeds with all the changes, and for one with none. We took the trials out partly for that.
   But of ten seeds, four halted with all the changes, five with none, and two with those that were kept. So the guard halts such rolls either way.
 - **The simulator's grey hosts failed** in about a tenth of their seeds. Five of those passed once the trials were off, and we first blamed the trials. But others then failed, until steering by loss was taken out too.
+  With today's transport and the patch, two of 200 such seeds still fail, as their evacuation takes too long. With only what was kept, none of those does, nor any of 500 others.
 
-**So the trials are out as unproven, and not as shown to be bad.** The only run at full size that had them raised lost time, and it had that transport too. Without both, `real-bytes` [lost less time than ever, and took 95 s longer](where-the-time-goes.md#the-fourth-table-after-the-later-changes-to-links).
-They need a run at full size with today's transport.
+**So the trials stay out.** They fail the simulator, and the only run at full size that had them raised lost time, though it also had steering by loss. Without both, `real-bytes` [lost less time than ever, and took 95 s longer](where-the-time-goes.md#the-fourth-table-after-the-later-changes-to-links).
+They need a fix for grey hosts, and a run at full size with today's transport.
