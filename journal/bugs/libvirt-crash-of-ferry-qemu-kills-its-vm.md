@@ -34,6 +34,7 @@ A VM that ends while it has neither `ferry-qemu` nor agent is shown as lost, eve
 | The agent goes back to 0.4, and forward again | QEMU is tied under 0.4, and untied again afterwards |
 
 It changed one rule. A copy that somebody resumes after its commit could have looked as if it were at rest, so the move's record now forbids the untying too. That was found by reading, and no test sets its scene.
+A successor also rewrote the guest's record as if the VM had booted there, so the lab saw a second start. The notes now say that it arrived.
 A move that is ordered before the successor has taken over is aborted at its stop too, although it missed nothing. Nothing has run under KVM or AppArmor.
 
 **Test.** `crash_of_ferry_qemu_kills_its_vm`, whose `handover` is expected to fail, and `test_a_successor_clears_away_the_log_of_a_ferry_qemu_that_has_crashed`.

@@ -82,6 +82,7 @@ def check():
     if result[0] != "COMPLETED" or not is_stamped(disk):
         return f"its next move ended as {result}, or left it unable to write"
     until(lambda: has_ended(qemu), "its old QEMU to end", 60)
+    bed.audit()
 
 
 run(check)

@@ -23,7 +23,8 @@ class Survival {
     uint64_t record_ns = 0;  // the date of the guest's record
     uint64_t covers = 0;     // see disk_covers.h
     uint32_t reboots = 0;
-    bool has_loan = false;  // QEMU may have the settings of a log, in place of its own
+    bool has_arrived = false;  // by a move, as the guest's record must go on saying
+    bool has_loan = false;     // QEMU may have the settings of a log, in place of its own
     MigrationSettings own_settings;
   };
 
