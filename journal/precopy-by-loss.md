@@ -107,6 +107,8 @@ The floor would probably mend the last row. Whether a split guest should lose fo
 The shares before, and the first three after, were taken at a load of 300. `3ba5b251` had 0.24, 0.32 and 0.30 of a share in that scene, and lost 29 s. So it starved, where the first cure for that took too much.
 At that load the far crowd's job did not end within 120 s, before or after.
 
+With steering by loss taken out, one more run of each on a busy machine gave 17.5 s for the calm guest at 150 ms, against 31.4, and no violation for the far crowd.
+
 Of the calm guest's 18.2 s, 0.9 went on connecting, about 4 on the slow start and 3.2 on three more passes and the handover. It is still split, for a lost time of 0.6 s.
 
 ## On 100 Gbit/s

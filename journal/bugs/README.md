@@ -815,6 +815,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [suite-simulator-misses-a-deletion](suite-simulator-misses-a-deletion.md) | the simulator's checker blamed Ferry for carrying out a deletion |
 | [black-hole-for-bulk-lanes-is-never-left](transport-black-hole-for-bulk-lanes-is-never-left.md) | a split guest stayed on a path that dropped its bulk lanes' large packets |
 | [transport-black-hole-on-a-thin-link](transport-black-hole-on-a-thin-link.md) | on a thin link, getting round a black hole takes 12 to 25 s or more |
+| [transport-crawl-on-needless-losses](transport-crawl-on-needless-losses.md) | after a thin spell, moves crawled on a machine that was short of CPU |
 | [transport-crawl-under-a-needless-bbr](transport-crawl-under-a-needless-bbr.md) | a move that began behind a deep queue crawled once that queue had gone |
 | [transport-late-host-keeps-a-hung-stream](transport-late-host-keeps-a-hung-stream.md) | a pre-copy that waited for its turn could stay on a hung stream for ever |
 | [transport-rare-loss-makes-a-link-lossy](transport-rare-loss-makes-a-link-lossy.md) | one needless retransmission had a sound link treated as lossy |

@@ -2,6 +2,8 @@
 
 **Partly fixed.** All four known causes are fixed. But the last scene that crawled, with 16 hosts' pre-copies on under one core, has not been run again. The last section is today's, and the rest is as 0.4 left it.
 
+[More causes](transport-crawl-on-needless-losses.md) were found and fixed later.
+
 **Found by.** The suite, under load.
 
 **How it showed.** `storm-thinnest` failed in both modes in one run of the small scenarios, while the machine was losing about 40% of its CPU to its host. All ten moves of one host

@@ -101,6 +101,26 @@ TEST(AnswerQueue, ARationOutgrowsALongPathOnceLossesHaveCeased) {
   EXPECT_LT(now - kStart, 1500ms);
 }
 
+// What it delivered would otherwise be too little for it to grow by.
+TEST(AnswerQueue, ARationOutgrowsReceiptsThatTakeLong) {
+  constexpr Duration kTurnaround = 200ms;
+  constexpr double kRate = 100 * kPageBytes;
+  for (const bool is_calm : {false, true}) {
+    AnswerQueue queue;
+    std::deque<Time> sent_at;
+    uint64_t receipts = 0;
+    for (Time now = kStart; now < kStart + 2s; now += 1ms) {
+      if (!sent_at.empty() && now >= sent_at.front() + kTurnaround) {
+        sent_at.pop_front();
+        queue.on_receipt(&queue, receipts++, now);
+      }
+      const AnswerQueue::Answer answer{now, receipts + sent_at.size(), kPageBytes};
+      if (!queue.ask(&queue, answer, kRate, 10, now, is_calm)) sent_at.push_back(now);
+    }
+    EXPECT_NEAR(sent_at.size(), is_calm ? 20 : 1, 1);
+  }
+}
+
 // It could otherwise send one answer each time that its thread ran, and never grow beyond that.
 TEST(AnswerQueue, ARationOutgrowsLateThreadsOnceLossesHaveCeased) {
   Budget budget;
