@@ -5,10 +5,12 @@ from tests.stock.enrolment import bring_under_ferry
 from tests.stock.guest import Guest, until
 from tests.stock.rig import HOSTS, Rig
 
-_COUNT_CACHED_PAGES = """python3 - {} <<'END'
+# In one go, since a client drops its cache of a file that has changed when that is opened again.
+_READ_AND_COUNT_PAGES = """python3 - {} <<'END'
 import ctypes, mmap, sys
 with open(sys.argv[1], "rb") as file:
     mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+    file.read()
     pages = (ctypes.c_ubyte * -(-len(mapped) // mmap.PAGESIZE))()
     start = ctypes.byref(ctypes.c_char.from_buffer(mapped))
     ctypes.CDLL(None).mincore(start, ctypes.c_size_t(len(mapped)), pages)
@@ -17,8 +19,7 @@ END"""
 
 
 def _fill_cache(rig: Rig, host: str, disk: str) -> None:
-    """A client drops its cache when it hears that the file has changed, so that may take tries."""
-    script = f"cat {disk} >/dev/null; {_COUNT_CACHED_PAGES.format(disk)}"
+    script = _READ_AND_COUNT_PAGES.format(disk)
     pages = until(lambda: int(rig.shell(host, script)), f"{host} to cache the disk")
     print(f"{host} has {pages} pages of the disk in its cache", flush=True)
 
@@ -32,6 +33,10 @@ def host_cache(rig: Rig) -> None:
     rig.shell("h1", "virsh checkpoint-create-as cached monday")
     guest.serve()
     bring_under_ferry(rig, guest)
+    _move_there_and_back(rig, guest)
+
+
+def _move_there_and_back(rig: Rig, guest: Guest) -> None:
     assert "cache='writeback'" in rig.shell("h1", "virsh dumpxml cached")
     for source, destination in ("h1", "h2"), ("h2", "h1"):
         _fill_cache(rig, destination, guest.disk)
