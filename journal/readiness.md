@@ -90,6 +90,9 @@ A guest with `huge_pages` takes all of its memory as it arrives, and every enrol
 
 Its first move is still hybrid. Its later ones from a host that overcommits are post-copy unless that host's kernel can track writes, since QEMU's dirty log would fill it.
 
+A first move reads each page of the VM's own QEMU, so it calls none a hole by a guess. An independent try filled 30,000 scattered pages of an idle VM of 512 MiB, each beginning with zeros, which the survey of its data does not count.
+It moved four times, through a reset, two agents' crashes and a cut. Each time every page above 16 MiB was compared and was right, and the VM had 117 MiB.
+
 ## Cached disks
 There are two dangers: a long flush while the VM is stopped, and old data in the destination's cache.
 
@@ -98,17 +101,33 @@ There are two dangers: a long flush while the VM is stopped, and old data in the
 | Keep the mode, and trust QEMU to drop the destination's cache | libvirt does. But the kernel may keep a page that is being read, and each kind of storage would need its own proof. |
 | **Drain the source's cache, and arrive without one** | The destination is then like any that Ferry has had. The VM loses its host's cache until its next start, which may slow its disk. That is not measured. |
 
-The test gives each host a FUSE mount that never drops its cache, and fills the destination's with old data. A Linux guest checks what it reads.
-That mount writes through, so no test has had a dirty cache on one host of two, and none has run on NFS. RBD and block devices stay refused until they have a test.
+The test gives each host a FUSE mount that never drops what it has read, and keeps each write until it is flushed. The destination's is full of old data, and a Linux guest checks what it reads.
+[The stock hosts](stock-hosts.md#both-releases-with-first-moves-by-pre-copy) do the same on NFS. RBD, block devices and other shared file systems stay refused until they have a test.
+
+An independent review changed four things:
+
+| what it found | now |
+| --- | --- |
+| **The destination kept its old pages.** The VM did not read them, but its next start would, as its definition keeps the mode. QEMU drops them only for a VM that arrives with a cache. The new test showed that. NFS hides it, since it checks a file at each open. | The destination drops them once it has loaded the VM. |
+| The cache was flushed at the offer and before the stop. Argued: after a long pre-copy, a guest that seldom flushes would have too much left, at every try. | It is flushed each second in between. |
+| The last flush had to take under 100 ms, so argued, no busy VM on slow storage could move. | Under 500 ms. |
+| A failed flush at the offer was forgotten, and some storage reports a lost write only once. | It aborts the move. |
+
+It also refused the file systems that no test has had, and kept such VMs from hosts that would refuse them.
+
+**Tries to break it.** Seven busy Linux VMs with small pages, a cached qcow2 and a checkpoint each moved twice, under both QEMUs. Two had their disks in a pool.
+Each move met a cut, an agent's crash, a frozen host, or a lock that made its destination refuse the state. No guest or client found anything wrong.
+For four of them, a full backup from before the moves and an incremental one from after them together equalled the disk.
 
 ## Checkpoints
 `virsh migrate` moves such a VM, and leaves its checkpoints behind. Ferry puts their records into the offer, where a change aborts the move as any other does.
 They are in the digest too, so an older destination refuses the VM. The records are in no file of Ferry's, so a destination that fails just after the handover loses them, though not their bitmaps.
 
 ## Shapes
-Under QEMU 10, 21 of the 26 shapes move, where 11 did. The hosts allowed QEMU's namespace and an IOMMU. Four have local disks, and were not tried. One has virtio-mem, which is refused with a reason that misleads: that its memory is no multiple of 2 MiB.
+Under QEMU 10, **25 of the 26 shapes move,** there and back, where 11 did. The hosts allowed QEMU's namespace and an IOMMU, and had a pool for the four shapes with local disks. Nothing was made for those on the destination beforehand.
+The other has virtio-mem, which is refused with a reason that misleads: that its memory is no multiple of 2 MiB. Two more shapes moved, which are not among the 26: a UEFI VM, and one with a QXL card under QEMU 7.2.
 
-Three of the first 22 tries failed, with "the guest does not answer its agent". The machine had a load of 370, and the agent was of an older build than `ferry-qemu`. With one build, 14 tries of 14 passed, and they included those three shapes. The cause is not known.
+Three of the first 22 tries had failed, with "the guest does not answer its agent", and the load or a mixed build was blamed. That was a wrong guess. Two shapes failed so again in the run of all 26, and [the cause](bugs/libvirt-dirty-log-floods-libvirtd.md) was Ferry's. Each has moved 24 times of 24 since the fix.
 
 ## The report's time
     /usr/bin/python3 -m bench.control_plane.readiness

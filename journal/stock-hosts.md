@@ -138,3 +138,25 @@ Of the nine aborted attempts whose reasons were read, two lost their leader. The
 
 **A lead.** Under QEMU 7.2, `Blocks::find` gives a `gpa2hva` and four `xp` for each mapped range, to compare samples of the RAM. An enrolled VM does that in each offer, and a started one as its log begins.
 That took most of the offer that was traced. A real host should need milliseconds, but blocks that are as at the last look need not be compared again.
+
+## Both releases, with first moves by pre-copy
+*2027-01-10.* Both rigs ran side by side, at a load of 80 to 300 on 32 cores, with their emulators at a raised priority. **Neither has passed whole, in one run.** The steps were run one by one on the same hosts.
+
+| step | Debian 12 | Debian 13 |
+| --- | --- | --- |
+| `build` | passed | **failed,** since a header lacked `<cstdint>`. Passed with it |
+| `qualify` | none | The first of five tests passed. It was ended in the second, after 8 minutes, to leave time for the rest. So these hosts used QEMU's log too |
+| `up`, `start`, `install` | passed | passed |
+| `enrol`: a first move by pre-copy through a cut, and one back | passed in 780 s. The first move stalled its guest for 4.2 s | passed in 392 s, with stalls of 2.2 and 3.2 s |
+| `evacuate` | passed in 517 s | EVAC13 |
+| `nest` | passed in 331 s | NEST13 |
+| `cache` | CACHE12 | passed, with about 8,300 old pages in each destination's cache. It was taken up after its enrolment, as its own count of those pages was wrong |
+| `disks` | DISKS12 | not run |
+
+Debian 12 got a newer package before `disks` and `cache`.
+
+The first try of `disks` was given up, since the guest wrote as fast as its disk was copied, at about 5 MB/s. That is what the guide says, so the step now has a policy with `slow_disk_writes`.
+In the second, the first move completed through a cut, but **the step failed:** [the guest had hung](bugs/libvirt-guest-hung-after-a-move-on-an-emulated-host.md) on its source, 80 s before its stop.
+
+Most jobs' first attempt ended with "did not start the incoming guest in time", and often the second with "this host already runs a domain of that name". Where that was traced, libvirt ran `apparmor_parser` five times in a row for the start, and each took 7 s under emulation.
+One move back made ten more passes that gained nothing, over 4 minutes. The emulated link's rate wavered, so [the rule for the handover](../src/core/migration/handover_rule.cc) waited for a better path.
