@@ -146,4 +146,6 @@ Hosts that tell of a libvirt and its domains cost the idle controllers 0.4 cores
 Seven running Linux VMs of mixed shapes are on four hosts with 200 Mbit/s, under QEMU 10's emulator. One has a snapshot, and can't move. A switch reboots for 25 s in the first move.
 In two runs, at a load of 80, the roll ended by itself after 85 and 84 s, with three hosts patched and no wrong answer. Of nine moves, eight and seven were whole.
 The clients of five VMs waited at most 0.61 and 0.76 s. The VM with two vCPUs moves by post-copy, as its emulator's log misses writes, and its client waited 2.3 and 2.7 s.
+Three later runs, at loads of 150 to 236, ended by themselves after 80, 81 and 85 s, with three hosts patched and no wrong answer. In each, eight of nine moves were whole, and one attempt was aborted by the reboot.
+The clients of those five VMs waited at most 1.6, 1.9 and 1.8 s, and that of the sixth 2.3, 2.6 and 2.7 s. No run has had quiet cores.
 Three earlier runs had whole handovers off by mistake. They took 83 to 95 s, and the longest wait was 3.7 s.

@@ -715,3 +715,6 @@ Two new ones compare the rate with a modelled guest's true one. This has not had
 ## The simulator's "fits nowhere", for a disk that outruns its link
 The check objected to any job that gave up on a guest while a host had room. That is wrong for a guest whose disk has outrun two moves (seed 19162 of `--disks`, before real VMs had disks).
 It now passes over such a guest only if two sources really ended their moves for that cause, one of them within ten minutes, and the job gives that reason. Awaiting an independent check.
+
+## QEMU 10's log under KVM
+One line of `migration_settings_test.cc` demanded that this log is used, and now demands that [it is not](bugs/libvirt-qemu-10-saves-a-vm-that-is-still-stopping.md). For the same reason, `./dev stock 13` expects post-copy in `nest`, and for the first move of `enrol`. This awaits an independent check.

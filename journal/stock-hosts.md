@@ -148,10 +148,12 @@ That took most of the offer that was traced. A real host should need millisecond
 | `qualify` | none | The first of five tests passed. It was ended in the second, after 8 minutes, to leave time for the rest. So these hosts used QEMU's log too |
 | `up`, `start`, `install` | passed | passed |
 | `enrol`: a first move by pre-copy through a cut, and one back | passed in 780 s. The first move stalled its guest for 4.2 s | passed in 392 s, with stalls of 2.2 and 3.2 s |
-| `evacuate` | passed in 517 s | EVAC13 |
-| `nest` | passed in 331 s | NEST13 |
+| `evacuate` | passed in 517 s | not run |
+| `nest` | passed in 331 s | **failed: [QEMU ended the guest as it stopped](bugs/libvirt-qemu-10-saves-a-vm-that-is-still-stopping.md)** |
 | `cache` | CACHE12 | passed, with about 8,300 old pages in each destination's cache. It was taken up after its enrolment, as its own count of those pages was wrong |
 | `disks` | DISKS12 | not run |
+
+Because of that loss, QEMU 10's log is no longer used under KVM. The rig now expects post-copy for those moves on Debian 13, and has not run there since.
 
 Debian 12 got a newer package before `disks` and `cache`.
 

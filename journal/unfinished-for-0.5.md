@@ -32,7 +32,7 @@ At k = 2 the job paid over 20 s for 0.4 s at most. Urgency acted only between pa
 - Letting guests go whole on long paths saved no lost time. [Its patch](experiments/whole-on-long-paths.patch) applies to bb60a85d.
 - One of nine real rolls ended with "no patched host carried guests", with a soak of 2 s and a load of 300. Seven more tries did not repeat it.
 - To send only a page's changed blocks lets the fitted Redis and memcached go whole. [A prototype](changed-blocks.md) measures that, and lacks the check that promise 2 needs.
-- Under KVM, the log of a first move has had only 23 exact copies checked, against 325 under QEMU 10's emulator. `./dev stock` [has not passed with it](stock-hosts.md#debian-12-with-qemus-dirty-log).
+- Under KVM, [QEMU 10's dirty log is not used](bugs/libvirt-qemu-10-saves-a-vm-that-is-still-stopping.md), so first moves on Debian 13 are by post-copy. `./dev stock` [has not passed whole](stock-hosts.md#both-releases-with-first-moves-by-pre-copy).
 - When hosts' speeds vary in spells, 2 or 3 rolls of 6 under fake time halt as "much slower than before", on sound firmware. A source at a twentieth of its speed once had a sound host blamed. 3ba5b251 does the first too.
 - Since long round trips are left to TCP, a lone move beside tenants that come and go in a deep queue took 4.2 times its share, where it took 1.8. A split guest lost 28 s after such tenants left, where it lost 24. Each is one run.
 - `test_one_lane_hangs_one_way_and_only_one_side_notices` takes the first urgent lane, which is dead if a dial was replaced. It failed so once, at a load of about 200.

@@ -52,7 +52,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [transport-overwork](transport-overwork.md) | hosts with many moves and too little CPU made themselves slower still |
 | [transport-stolen-cores](transport-stolen-cores.md) | moves are several times slower on a machine that keeps losing its cores |
 
-## Fixed (780)
+## Fixed (781)
 | | |
 | --- | --- |
 | [B1](B01-moving-page-sent-as-zeros.md) | a completed move had zeros in place of pages that the kernel was relocating |
@@ -536,6 +536,7 @@ One file for each bug that was found in version 0.2 or since: how it showed, its
 | [libvirt-power-off-loses-the-definition](libvirt-power-off-loses-the-definition.md) | a VM that powered off around its handover was defined on no host |
 | [libvirt-power-off-unseen](libvirt-power-off-unseen.md) | a VM that had powered off while libvirtd was down was shown as running |
 | [libvirt-qed-disk-is-not-refused](libvirt-qed-disk-is-not-refused.md) | every waiting copy of a VM that wrote to a QED disk aborted |
+| [libvirt-qemu-10-saves-a-vm-that-is-still-stopping](libvirt-qemu-10-saves-a-vm-that-is-still-stopping.md) | a handover by QEMU 10's dirty log ended a KVM guest |
 | [libvirt-ram-keeper-ends-too-soon](libvirt-ram-keeper-ends-too-soon.md) | the keeper of an enrolled VM's RAM ends at a declaration, and is not replaced |
 | [libvirt-reboot-stays-off](libvirt-reboot-stays-off.md) | a VM that moved after `virsh reboot` stayed off |
 | [libvirt-refusal-gives-no-reason](libvirt-refusal-gives-no-reason.md) | `virsh` sometimes did not say why a second copy of a VM was refused |

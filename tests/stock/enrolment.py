@@ -86,12 +86,12 @@ def bring_under_ferry(rig, guest):
 
 
 def enrol(rig):
-    """Both moves are in hybrid mode, on any host."""
+    """Debian 13 needs the step `qualify` for the move back."""
     guest = _guest(rig)
     guest.serve()
     bring_under_ferry(rig, guest)
-    for source, destination in ("h1", "h2"), ("h2", "h1"):
-        guest.evacuate_through_a_cut(source, destination, "hybrid")
+    for source, destination, mode in ("h1", "h2", rig.mode_by_log), ("h2", "h1", "hybrid"):
+        guest.evacuate_through_a_cut(source, destination, mode)
         guest.check()
         guest.check_host(destination)
         _check_shape(rig, source, destination)

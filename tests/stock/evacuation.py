@@ -41,7 +41,7 @@ def evacuate(rig):
 
 
 def nest(rig):
-    """A guest that could run VMs moves in hybrid mode by default, by QEMU's dirty log."""
+    """A guest that could run VMs moves in hybrid mode by default, if QEMU's dirty log allows that."""
     guest = Guest(rig, "nest", "10.88.0.3/16")
     guest.make_disk()
     (xml := rig.folder / "nest.xml").write_text(guest.domain(svm="require"))
@@ -49,7 +49,11 @@ def nest(rig):
     guest.await_boot()
     guest.serve()
     # Where the kernel tracks a VM, its host decides on the mode, and the key is absent.
-    until(lambda: rig.ask("vm", "show", "nest").get("no_hybrid") == "", "it to offer QEMU's log")
-    guest.evacuate_through_a_cut("h1", "h2", "hybrid", names_mode=False)
+    why_not = lambda: rig.ask("vm", "show", "nest").get("no_hybrid", "-")
+    is_by_log = rig.mode_by_log == "hybrid"
+    until(
+        lambda: why_not() == "" if is_by_log else "QEMU 10" in why_not(), "its word on QEMU's log"
+    )
+    guest.evacuate_through_a_cut("h1", "h2", rig.mode_by_log, names_mode=False)
     guest.check()
     guest.delete()

@@ -38,9 +38,9 @@ def host_cache(rig: Rig) -> None:
 
 def _move_there_and_back(rig: Rig, guest: Guest) -> None:
     assert "cache='writeback'" in rig.shell("h1", "virsh dumpxml cached")
-    for source, destination in ("h1", "h2"), ("h2", "h1"):
+    for source, destination, mode in ("h1", "h2", rig.mode_by_log), ("h2", "h1", "hybrid"):
         _fill_cache(rig, destination, guest.disk)
-        guest.evacuate_through_a_cut(source, destination, "hybrid", names_mode=False)
+        guest.evacuate_through_a_cut(source, destination, mode, names_mode=False)
         guest.check()
         assert "cache='none'" in rig.shell(destination, "virsh dumpxml cached")
         assert "cache='writeback'" in rig.shell(destination, "virsh dumpxml --inactive cached")

@@ -32,6 +32,8 @@ class Rig:
         self.suite = SUITES[release]
         self.folder = system.REPOSITORY / "build/stock" / self.suite
         self.network = f"ferry-stock-{self.suite}"
+        # Of a move that only QEMU's dirty log could make hybrid, which under KVM needs QEMU 7.2.
+        self.mode_by_log = "hybrid" if self.suite == "bookworm" else "postcopy"
         self.fleet = self.folder / "fleet"
         is_ours = f"VERSION_CODENAME={self.suite}\n" in Path("/etc/os-release").read_text()
         self._builder = None if is_ours else self.folder / "builder"

@@ -77,7 +77,9 @@ Result<bool> is_ram_first_and_alone(Qmp& monitor) {
 }  // namespace
 
 LogKind best_log_kind(int64_t major_version, bool has_kvm) {
-  if (major_version >= kFirstWithAcknowledgement) return LogKind::kAcknowledged;
+  if (major_version >= kFirstWithAcknowledgement) {
+    return has_kvm ? LogKind::kRacesWithStop : LogKind::kAcknowledged;
+  }
   return has_kvm ? LogKind::kBallasted : LogKind::kLosesWrites;
 }
 
@@ -89,7 +91,7 @@ Result<LogKind> find_log_kind(Qmp& monitor, std::string_view arguments) {
   if (!kvm) return fail(kvm.error());
   const bool is_emulated = !flag_at(*kvm, "/enabled");
   const LogKind best = best_log_kind(number_at(*version, "/qemu/major"), !is_emulated);
-  if (best != LogKind::kAcknowledged || !is_emulated) return best;
+  if (best != LogKind::kAcknowledged) return best;
   const Result<bool> is_sound = is_ram_first_and_alone(monitor);
   if (!is_sound) return fail(is_sound.error());
   return *is_sound ? LogKind::kAcknowledged : LogKind::kLosesWrites;
@@ -104,6 +106,8 @@ std::string why_unusable(LogKind kind) {
       return "it runs without KVM, and its emulator's dirty log misses writes";
     case LogKind::kSkipsFreePages:
       return "its balloon has free page hinting, which takes pages out of QEMU's dirty log";
+    case LogKind::kRacesWithStop:
+      return "under KVM, the dirty log of QEMU 10 may end the VM as it stops";
     case LogKind::kUntried:
       return "Ferry has not been tested with the dirty log of its version of QEMU";
     default:

@@ -20,6 +20,8 @@ enum class LogKind : uint32_t {
   kLosesWrites,     // QEMU 7.2's emulator, or QEMU 10's with several blocks of RAM
   kSkipsFreePages,  // a balloon with free page hinting
   kUntried,         // a version of QEMU that Ferry has not been tested with
+  // QEMU 10 under KVM. See journal/bugs/libvirt-qemu-10-saves-a-vm-that-is-still-stopping.md.
+  kRacesWithStop,
 };
 
 // The best that such a QEMU has. A VM's own shape may still rule it out.

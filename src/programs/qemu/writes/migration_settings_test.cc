@@ -33,7 +33,7 @@ TEST(MigrationSettings, TheEmulatorOfQemu10IsTrustedOnlyWithOneBlockOfRamThatCom
     return find_log_kind(qemu.monitor, "").value();
   };
   const auto add_a_node = [](TestingQemu& qemu) { qemu.backends.emplace_back("node1"); };
-  EXPECT_EQ(kind(true, add_a_node), LogKind::kAcknowledged);
+  EXPECT_THAT(why_unusable(kind(true, [](TestingQemu&) {})), HasSubstr("may end the VM"));
   EXPECT_EQ(kind(false, add_a_node), LogKind::kLosesWrites);
   for (const char* block : {"pc.ram 4 KiB 0x40000 0x2000000", "vga.vram 4 KiB 0x0 0x4000000"}) {
     EXPECT_EQ(kind(false, [&](TestingQemu& qemu) { qemu.largest_block = block; }),
