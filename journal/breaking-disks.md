@@ -28,16 +28,17 @@ An agent may die between a withdrawal and its note, so a `LEAVING` mark now goes
 ## The runs
 | check | what ran | result |
 | --- | --- | --- |
-| `tests.promises.disk_steps` | about 90 moves of Linux VMs, created and enrolled, raw and qcow2, each with one fault. Most had no fault in the first round | Every confirmed write was read back. One run stopped at the second row above, and the 24 moves after the last change all passed |
+| `tests.promises.disk_steps` | 113 moves of Linux VMs, created and enrolled, raw and qcow2, each with one fault. Most had no fault in the first round | Every confirmed write was read back. One run stopped at the second row above, and the 46 moves after the last change all passed |
 | `./dev promises --with local_files,disks` | seeds 6701 to 6703, of 4 to 6 minutes each, one of them with four lost stores | No promise broke. The new rules caught all five doctored records |
 | [paths.pml](../tests/spec/paths.pml) | six faults, 33,147 states | It passes, and its nine mutants are caught |
+| `./dev sim --disks` | 6,000 seeds | All passed. Seed 19162 failed on the code of its day, and passes there with [the new check](replaced-checks.md) |
 | `./dev mutants` | the five that concern disks | All are caught |
-| `test_local_disks.py` | 11 runs, under a load of 100 to 190 on 32 cores | All passed |
+| `test_local_disks.py` | 12 runs, under a load of 100 to 190 on 32 cores | All passed |
 | `scenarios/disks/main-job-disks.json` | with a quarter of its bytes and rates, since it needs 70 GiB | It passed in both modes. With whole handovers it took 92 s, and a guest lost 0.015 s on average |
 
 ## What remains
 - The pools were in memory, so no real VM's unsynced write was ever dropped. Only the models' tests have a pool that drops them.
-- If the destination loses power in a handover, or keeps a refused guest for a dead source, nothing settles the source's copy. It is safe, and an operator must give it its paths back. That happened in 11 of 25 losses of power, nearly all of which were aimed at the handover.
+- If the destination loses power in a handover, or keeps a refused guest for a dead source, nothing settles the source's copy. It is safe, and an operator must give it its paths back. That happened in 11 of the first 25 losses of power, nearly all of which were aimed at the handover.
 - Files are at their paths from a host's boot until its agent's first look. No host had both a stale file and the VM's definition then, so libvirt could not have started it. An orchestrator that defines the VM anew could.
 - A base that changes on the source during round 0 aborts the move, if QEMU changed it. But the torn copy stays at its path on the destination.
 - The simulator has no paths.
