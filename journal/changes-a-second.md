@@ -47,15 +47,18 @@ By the code, and not by a profile, these were next:
 ## Fewer writes before the answer
 Four changes were written, and three are kept. The fourth, claims to names, [is left out](#claims-to-names-which-are-left-out).
 
-`bench.control_plane.changes --window-s 3 --hosts 240`, in turn, on a machine with about five times as many runnable threads as cores. Each row has the rows above it. Only large differences mean anything.
+They were measured as above, on 32 quiet cores, with the builds in turn. Each row has the rows above it, but the last lacks the two fixes of the review below.
 
 | | creations a second, 256 clients | enrolments | a lone creation, ms | a lone label, ms |
 | --- | --- | --- | --- | --- |
-| before | 123; 176; 136 | 262; 178; 150 | 202; 247; 232 | 133; 117; 182 |
-| the audit entry goes with the change | 161; 172 | 448; 357 | 192; 187 | 96; 81 |
-| one cell is asked about a host, and finding a subject waits for no write | 182; 94 | 568; 340 | 128; 185 | 71; 67 |
-| questions share a write to the socket | 238; 97 | 710; 257 | 263; 272 | 57; 98 |
-| claims to names (left out) | 423; 332 | 515; 408 | 57; 76 | 57; 66 |
+| before | 729; 667; 759 | 918; 931; 1,017 | 114; 116; 111 | 84; 85; 76 |
+| the audit entry goes with the change | 1,103; 1,113; 1,117 | 1,375; 1,407; 1,664 | 96; 96; 93 | 44; 45; 37 |
+| one cell is asked about a host, and finding a subject waits for no write | 1,070; 1,117; 1,066 | 2,336; 2,296; 2,362 | 95; 94; 94 | 44; 44; 43 |
+| **questions share a write to the socket** (as merged) | 1,188; 1,166; 1,224 | 2,418; 2,525; 2,524 | 91; 96; 93 | 44; 44; 38 |
+| claims to names (left out) | 2,495; 2,529; 2,654 | 2,550; 2,545; 2,699 | 42; 42; 41 | 41; 41; 39 |
+
+With 768 clients the merged controller confirmed 1,581, 1,618 and 1,693 creations a second, and refused none. It was not run with 2,304.
+On a machine with five times as many runnable threads as cores, only the gains of the first step and of claims stood out from the noise.
 
 ### The audit entry
 The API gives the leader the entry as it will be if the command succeeds. The leader puts a write's entries under one key outside its records, in the transaction that decides that write.
@@ -76,12 +79,12 @@ It was then tried on real processes:
 - Twelve clients created, labelled and enrolled in four cells, while controllers were killed or frozen and the store's members were frozen. In three of those runs one controller was of 0.4.
   Every confirmed request had one entry, which said `accepted`. Those that were answered within 1.4 s were in the order of their answers, and a read just after the answer never lacked its entry.
 - In the first such run, a guest whose client had got 503 had no entry 24 s after the fleet was whole. The 20 s before an `unknown` entry begin again in each term, and cells were still going back to their controllers.
-  That is the likely cause, but the run was not kept. Later runs waited for the trail, which was always whole in the end, once after 27 s and a change of term.
+  That is the likely cause, but the run was not kept. Later runs waited for the trail, which was always whole in the end. Twice that took over 24 s, each time with a change of term.
 
 ### Claims to names, which are left out
 [The patch](experiments/name-claims.patch) replaces the reservation with a claim in a leader's memory, which every rival's question ends. A creation then makes one write in place of three, and asks 13 questions in place of 36.
 **It can give a name twice.** A controller that has yet to hear of a new cell does not ask it, and so neither ends a claim there nor finds the guest. A reservation is one key for the whole fleet, so it covers two requests that overlap, whatever cells each knows of.
-Its argument for a fleet that is being upgraded also rests on a bound of 0.1 s for clocks, and its test models the API's steps in place of running them. We found no small change that closes the first gap, and 40,000 VMs already take only a minute.
+Its argument for a fleet that is being upgraded also rests on a bound of 0.1 s for clocks, and its test models the API's steps in place of running them. We found no small change that closes the first gap, and 40,000 VMs take under a minute without it.
 
 The older gap remains, and is argued, not seen: if one creation has ended and released its name, a controller that still knows nothing of that cell would not find the guest. The cell must be listed, elected and reached by a host within one heartbeat of that controller.
 
@@ -102,7 +105,7 @@ An enrolment of one host lists only that host, and receipts are spread over the 
   The news of a held roll travels that way, and one watcher for the fleet would put a failover in its path.
 
 ### What is missed
-- **2,000 a second, and 40 ms.** A creation still writes its reservation, its record and its release in a row, and asks every cell three times.
+- **2,000 creations a second, and 40 ms for one.** Enrolments meet their goal, and a lone label is within 4 ms of it. A creation still writes its reservation, its record and its release in a row, and asks every cell three times.
 - **The rows for 24,000 hosts** were not measured again, on one machine or on several. [The last figures](../docs/scale.md#the-control-plane) miss all three: reads took 1 to 2 s at p99, a failover 8 to 11 s, and sound hosts were called unreachable.
   Nothing here should change them. A list still waits for a write in each of 48 cells, and three controllers of 8 cores were 62 to 79% busy. Six controllers have not been tried at that size.
 - **The simulator still has one cell.** What crosses cells runs only on real processes, as in `names_race_under_a_failing_store`.
