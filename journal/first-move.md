@@ -97,18 +97,19 @@ The waits are about 0.1 s longer than those of the split moves above, which is w
 
 | host | whole list | a pass left out | the last list left out |
 | --- | --- | --- | --- |
-| QEMU 10, emulated | 0 of 305 | 10 of 10, and some of 5 more | 5 of 5, and some of 2 more |
-| QEMU 7.2 under KVM, on an emulated host with Linux 6.1 and vhost-net | 0 of 8 | 1 of 1 | not run |
+| QEMU 10, emulated | 0 of 1,005 | 10 of 10, and some of 5 more | 5 of 5, and some of 2 more |
+| QEMU 7.2 under KVM, on an emulated host with Linux 6.1 and vhost-net | 0 of 208 | 1 of 1 | not run |
 | QEMU 7.2's ballast, emulated, with 8 KiB more RAM | 0 of 5 | some of 5 | some of 2 |
 | QEMU 10, emulated, with RAM in a shared file (`--started`) | 0 of 20 | not run | not run |
 | QEMU 7.2 under KVM, likewise | 0 of 15 | not run | not run |
 
-The aim is 1,000 copies, with 200 of them under KVM. These runs fall short of both.
+The aim is 1,000 copies, with 200 of them under KVM. These runs have 1,025 under QEMU 10's emulator, and 223 under KVM.
+**None ran QEMU 10 under KVM,** where that log later [ended a VM](bugs/libvirt-qemu-10-saves-a-vm-that-is-still-stopping.md), and is no longer used.
 The 20 copies took 46 CPU-seconds with their boot, at a load of 300. By that, 1,000 copies under QEMU 10 cost at most 40 CPU-minutes, and can be shared among as many runs as there are cores.
 Under KVM, runs of 6 and 12 copies took 107 and 206 CPU-seconds, and 76 and 140 s. So 200 cost about an hour of CPU, and 40 minutes in one run.
 
 Under KVM three checks broke off, because one catching up took more than its limit of 33 s. That host was emulated on a very busy machine, and its last list alone took 1.7 s, against 32 ms without the nesting.
-So it may only have been slow, but that was not shown. The limit is now 2 minutes, and 1 s more for each 64 MiB, and the failure says whether the first pass had ended. The 21 checks under KVM since then all ended, three of them at a load of 300.
+So it may only have been slow, but that was not shown. The limit is now 2 minutes, and 1 s more for each 64 MiB, and the failure says whether the first pass had ended. The 221 checks under KVM since then all ended, three of them at a load of 300.
 
 ## What real hardware must show
 Before this log can replace the kernel's tracking on a qualified host:

@@ -88,7 +88,7 @@ A guest with `huge_pages` takes all of its memory as it arrives, and every enrol
 | Never give an enrolled VM huge pages | Every VM would run slower after its move, in fleets that have the memory. |
 | **Give it none if a host of its cell overcommits** | It needs no change to the protocol. An idle VM of 512 MiB arrives with under 128 MiB. |
 
-Its first move is still hybrid. Its later ones from a host that overcommits are post-copy unless that host's kernel can track writes, since QEMU's dirty log would fill it.
+That does not change the mode of its first move. Its later ones from a host that overcommits are post-copy unless that host's kernel can track writes, since QEMU's dirty log would fill it.
 
 A first move reads each page of the VM's own QEMU, so it calls none a hole by a guess. An independent try filled 30,000 scattered pages of an idle VM of 512 MiB, each beginning with zeros, which the survey of its data does not count.
 It moved four times, through a reset, two agents' crashes and a cut. Each time every page above 16 MiB was compared and was right, and the VM had 117 MiB.

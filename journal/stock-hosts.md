@@ -150,15 +150,16 @@ That took most of the offer that was traced. A real host should need millisecond
 | `enrol`: a first move by pre-copy through a cut, and one back | passed in 780 s. The first move stalled its guest for 4.2 s | passed in 392 s, with stalls of 2.2 and 3.2 s |
 | `evacuate` | passed in 517 s | not run |
 | `nest` | passed in 331 s | **failed: [QEMU ended the guest as it stopped](bugs/libvirt-qemu-10-saves-a-vm-that-is-still-stopping.md)** |
-| `cache` | CACHE12 | passed, with about 8,300 old pages in each destination's cache. It was taken up after its enrolment, as its own count of those pages was wrong |
-| `disks` | DISKS12 | not run |
+| `cache` | passed in 538 s, with about 8,000 old pages in each destination's cache | passed, with about 8,300 old pages in each destination's cache. It was taken up after its enrolment, as its own count of those pages was wrong |
+| `disks` | failed twice, as told below, and then passed in 443 s | not run |
 
-Because of that loss, QEMU 10's log is no longer used under KVM. The rig now expects post-copy for those moves on Debian 13, and has not run there since.
+Because of that loss, QEMU 10's log is no longer used under KVM. The rig now expects post-copy for those moves on Debian 13, and has not run there since. With the new package, a guest with `svm` did say why it has no hybrid mode. By then the other host's emulator had ended, for a reason that is not known.
 
 Debian 12 got a newer package before `disks` and `cache`.
 
 The first try of `disks` was given up, since the guest wrote as fast as its disk was copied, at about 5 MB/s. That is what the guide says, so the step now has a policy with `slow_disk_writes`.
 In the second, the first move completed through a cut, but **the step failed:** [the guest had hung](bugs/libvirt-guest-hung-after-a-move-on-an-emulated-host.md) on its source, 80 s before its stop.
+The third try was the same as the second, and passed there and back. That does not explain the hang.
 
 Most jobs' first attempt ended with "did not start the incoming guest in time", and often the second with "this host already runs a domain of that name". Where that was traced, libvirt ran `apparmor_parser` five times in a row for the start, and each took 7 s under emulation.
 One move back made ten more passes that gained nothing, over 4 minutes. The emulated link's rate wavered, so [the rule for the handover](../src/core/migration/handover_rule.cc) waited for a better path.

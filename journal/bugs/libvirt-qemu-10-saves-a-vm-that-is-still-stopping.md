@@ -21,6 +21,6 @@ The emulator's log is still used. It has no vhost-net, and none of its [checked 
 
 Either must be checked under KVM with vhost-net, hundreds of times. The checks under KVM had only run QEMU 7.2.
 
-**Test.** `TheEmulatorOfQemu10IsTrustedOnlyWithOneBlockOfRamThatComesFirst`.
+**Test.** `TheEmulatorOfQemu10IsTrustedOnlyWithOneBlockOfRamThatComesFirst`. A guest on the stock host then gave that reason for having no hybrid mode.
 
 **Cost.** On Debian 13, a running VM's first move is pure post-copy, as in 0.4. So is every move from a host that is not qualified, and of a VM with `vmx` or `svm`.
