@@ -49,7 +49,7 @@ At a load of 250 the lab carries only about 3 Mbit/s for each move, before the f
 | `deep-queue-after-a-cut` | 16, or the move ended within a second | 31, 12 |
 | `out-of-the-mud` | 13.5 | 13.8 |
 
-Most of those ran before the last small change, which keeps one late round from undoing a climb. The slowest resume of `storm-too-thin` was 6.4 to 7.4 s, against 7.0 in one run before.
+Most of those ran before the last small change, which keeps one late round from undoing a climb. The slowest resume of `storm-too-thin` was 5.9 to 7.8 s in eight runs, against 5.8 to 8.2 in five before.
 
 **Wrong guesses.**
 - We suspected [the fix before this one](transport-crawl-under-a-needless-bbr.md). But no move in the traces was on BBR or left to TCP, and the release before that fix failed on one shared core too.
