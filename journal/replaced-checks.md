@@ -692,12 +692,12 @@ An independent check, by a model, found it as strict for promise 1, with two gap
 
 ## The alarm for a VM in two cells
 `vm_runs_in_two_cells_unnoticed` was an expected failure that gave up after 10 s, twice what the alarm takes within a cell. Across cells it takes 5.3 to 6.1 s, in four tries at a load of 190, and no time is promised.
-So the test now waits for the alarm for up to 60 s. It also demands that the alarm outlasts a controller's restart, and ends with the second copy. This has not had its independent check.
+So the test now waits for the alarm for up to 60 s. It also demands that the alarm outlasts a controller's restart, and ends with the second copy.
+**Checked independently:** it allows more time, but the old form only showed a missing alarm, and no document names a time. It is stricter in all else.
 
 ## A host that can't guard definitions
-`test_an_agent_that_cannot_refuse_a_definition_hands_over_and_keeps_it` now gives its host the risk `unguarded-definitions`, without which that [takes no VM](bugs/libvirt-unguarded-definition-is-lost.md). Its assertions are the same. This has not had its independent check.
-## Cached files and checkpoints that now move
-None of these has had an independent check yet.
+`test_an_agent_that_cannot_refuse_a_definition_hands_over_and_keeps_it` gave its host a risk, for [a fix that was then taken out](bugs/libvirt-unguarded-definition-is-lost.md).
+**Checked independently:** the test is again just as it was.
 
 ## Cached files and checkpoints that now move
 - `move_drops_checkpoints` demanded a refusal. It now demands that a checkpoint made after the offer aborts the move, and that two follow the VM there and back and serve an incremental backup.
@@ -706,15 +706,33 @@ None of these has had an independent check yet.
   **Checked independently:** only the mode has changed in each.
 - `hot_plugged_disk_moves_with_its_cache` demanded the refusal of a plugged file that names no cache mode. Its first replacement demanded only that the file arrives with no cache. **The independent check found that weaker,** since nothing then showed the refusal of any other plugged disk.
   It now also plugs in a device that names no mode, and demands what the old test did: the VM is shown as unmovable for its cache, and its source refuses a move before any stop.
-  `cached_disk_is_not_taken writeback slow back` holds a cached file to P98. That last form awaits an independent check.
+  `cached_disk_is_not_taken writeback slow back` holds a cached file to P98. **Checked independently:** that last form is as strict. It has both of the old assertions, with the same limit.
+  The slow flush must end its move with that reason and no stall.
 
 ## A guest's rate of writing
 Two tests in `move_meter_test.cc` expected a rate that counted stale copies as watched, which was [the bug](bugs/passes-outrunners-are-split-at-once.md). With the same counts they now expect exactly 111 and 17 pages a second, and not 100 and 10.
-Two new ones compare the rate with a modelled guest's true one. This has not had its independent check.
+Two new ones compare the rate with a modelled guest's true one.
+**Checked independently:** both are as strict, and their figures were worked out by hand: 100 / 0.9, and 10 / 0.5575. Writes from before the restart would still fail the second, with 1,811.
 
 ## The simulator's "fits nowhere", for a disk that outruns its link
 The check objected to any job that gave up on a guest while a host had room. That is wrong for a guest whose disk has outrun two moves (seed 19162 of `--disks`, before real VMs had disks).
-It now passes over such a guest only if two sources really ended their moves for that cause, one of them within ten minutes, and the job gives that reason. Awaiting an independent check.
+It now passes over such a guest only if two sources really ended their moves for that cause, one of them within ten minutes, and the job gives that reason.
+**Checked independently:** it is as strict for every other guest. It counts any `GUEST_UNMOVABLE` of a move with disks, which is wider than that cause, but only the copy of disks gives the reason that it also demands.
 
 ## QEMU 10's log under KVM
-One line of `migration_settings_test.cc` demanded that this log is used, and now demands that [it is not](bugs/libvirt-qemu-10-saves-a-vm-that-is-still-stopping.md). For the same reason, `./dev stock 13` expects post-copy in `nest`, and for the first move of `enrol`. This awaits an independent check.
+One line of `migration_settings_test.cc` demanded that this log is used, and now demands that [it is not](bugs/libvirt-qemu-10-saves-a-vm-that-is-still-stopping.md). For the same reason, `./dev stock 13` expects post-copy in `nest`, and for the first move of `enrol`.
+**Checked independently:** each is as exact as before, about the new behaviour, and Debian 12 must still move in hybrid mode. No test now makes a first move in hybrid mode under KVM on Debian 13, since the product makes none.
+
+## Other old tests that changed with these
+An independent check, by a model, read the other changed or deleted lines of old tests. None is less strict.
+
+| what changed | verdict |
+| --- | --- |
+| four cases of `tests/bugs` are no longer expected to fail; `writers/flap.json` has a limit | Stricter. |
+| `overload_is_never_refused`, `running_domain_is_not_taken`, the simulator's arriving disks | Stricter. Each only gains a demand. |
+| `dropped_idle_disk_stops_a_vm_for_good`, `fresh_copy_undoes_a_withdrawal`, `saved_vm_cannot_be_restored` | As strict. Each gains a variant, and keeps its old scene. |
+| `busy_guests_test.cc`, `disk_copies_test.cc`, `event_log_test.cc` | As strict. Their fixtures can do more, and no old assertion has changed. |
+| `readiness_test.cc` | As strict. Only the text of a made-up reason has changed. |
+| the lab's hosts to empty | As strict. It leaves out only hosts with a guest of the new `never_move`, which no old scenario sets. |
+| Nova's rig asks for `block_migration: auto`, and not `false` | The assertions are the same, but no scene now sends `false`. |
+| the recorder of `./dev promises` | As strict. Its new workload needs `local_files`. |
