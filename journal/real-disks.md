@@ -1,6 +1,6 @@
 # Real VMs' local disks: bitmaps on the files, and paths that follow the marks
 
-**State: it works, on QEMU 7.2 and 10. It has been timed only on an overloaded machine.** [local-disks.md](local-disks.md) has the prototype, the rounds and the marks.
+**State: it works, on QEMU 7.2 and 10. It has been timed only on a machine that had other work.** [local-disks.md](local-disks.md) has the prototype, the rounds and the marks.
 
 ## The problem
 A model's disk is one file of a fixed size, which Ferry made and alone opens. A real VM's are its owner's. They have paths that its XML names, they grow, they share bases with other VMs, and anybody can start a VM from them.
@@ -45,11 +45,12 @@ and, in mid-move, cuts, restarts of libvirtd, snapshots, a commit, a copy, backu
   An export of the file's own bitmap would need no merge. But it marks the bitmap busy, and by its source QEMU then aborts if the file grows. That was not tried.
 
 ## Figures
-[performance.md](../docs/performance.md#local-disks) has the table. No quiet machine was free, so all ran at a load of 100 to 260.
+[performance.md](../docs/performance.md#local-disks) has the table. No quiet machine was free, so the runs had loads of 20 to 260.
 
 - The waits for a write miss their goal, and are worse than the peer's. Ferry asks QEMU nothing in a cut. But the figure includes the moment after the heal, when the destination syncs to the guest's own disk. The cause was not found.
-- The added blackout is lost in the noise: -60 and 52 ms. A first, smaller run had 167 ms, against the peer's 74. The last reading needs eight commands of QEMU, so 25 ms is likely to be missed.
-- On 10 Gbit/s, one run at a load of 260 reached 1.0 Gbit/s, and the peer 1.3. That measures only the load.
+- At a load of about 20, the median blackout was 30 ms, against 24 on shared storage. At 60 to 200, six pairs of runs added -60, 2, 42, 52, 63 and 167 ms, and the peer's added 68 to 326.
+- On 10 Gbit/s, three runs reached 0.93, 0.79 and 1.18 of the rate at which `dd` copied the same file. One at a load of 260 reached 1.0 Gbit/s, and the peer 1.3.
+- `./dev stock 12` moved a KVM guest with a local overlay there and back through cuts, under AppArmor. It needs `slow_disk_writes`, since its emulated link is slower than its disk. In an earlier run that guest hung on its source, as in [an open bug](bugs/libvirt-guest-hung-after-a-move-on-an-emulated-host.md). Debian 13 has not run this step.
 - Four rolls through a switch's reboot of 25 s each moved four VMs, in 45 to 53 s. Redis had answered 2,573 to 11,872 requests, and had every confirmed write after the loss of power.
   The leader aborted four moves in all, and made them again. The two that were looked into had yet to report a byte when their source fell silent.
 - `scenarios/disks/main-job-disks.json` is the main job with disks on three guests in ten. It has not been run.
