@@ -61,8 +61,6 @@ class Machine {
   virtual bool may_have_other_vms() const { return false; }
   // Lists libvirt's active domains, and every other VM. The answer comes later, or never.
   virtual void list_domains(const std::function<void(const wire::Census&)>& /*on_answer*/) {}
-  // Begins to erase that state, unless libvirt has its domain again.
-  virtual void erase_tpm(const wire::Census::LeftTpm& /*left*/) {}
   // Names some work of another program's that a reboot would cut short. Empty if there is none.
   virtual std::string reboot_hold() const { return ""; }
   // Whether a guest's process has been killed, but has yet to end. The end calls report_soon().
