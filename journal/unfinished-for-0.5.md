@@ -1,8 +1,8 @@
 # What is written for 0.5, and not merged
 
-*2027-01-10.* Each patch in [experiments/unfinished](experiments/unfinished) is a series for `git am`, with its own tests, documents and journal.
-The large ones apply to 88c64fbf one at a time, and overlap in a few files. **What has not been compiled is unproven,** whatever it calls fixed. None has had an independent attempt to break it.
-Stack them, and build once: six uncompiled features that were stacked so had three errors, and five failures among 1,821 unit tests.
+*2027-01-10.* Each patch in [experiments/unfinished](experiments/unfinished) is a series for `git am`. **What has not been compiled is unproven,** whatever it calls fixed.
+Twice, six features that had been written with no compiler were stacked and built together. The first six had three errors, and five failures among 1,821 unit tests. The second had no error, and two failures among 1,989.
+Independent checks then took these out again: [steering by loss](precopy-by-loss.md), [trials of hosts' links](width-of-a-link.md#what-was-kept), [claims of names](changes-a-second.md), and three of eleven safe defaults. Each is a patch in [experiments](experiments).
 
 | patch | what it has | what it lacks, or needs first |
 | --- | --- | --- |
