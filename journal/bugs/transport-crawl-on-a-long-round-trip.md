@@ -76,3 +76,15 @@ We thought that a cure needed a bound on what a whole host has in flight. It onl
 | sent, GiB | 0.17, 0.16, 0.16 | 0.15, 0.17, 0.22 |
 
 The blackout was longer in two runs, and one run sent a third more. Neither was looked into.
+
+## Late resumes of a wide crowd
+**Open.** An independent check ran `storm-thin-wide` in post-copy with `round_trip_us` at 150,000, `queue_ms` at 150, and a thin spell of 25 s. The load was 18 to 130 on 32 cores. It breaks promise 4 now and then, so an expected failure would not fail every time.
+
+| programs | runs | slowest resume, s | runs over 10 s | runs with a crawl | mean lost time, s |
+| --- | --- | --- | --- | --- | --- |
+| `3ba5b251` | 6 | 4.4 to 7.3 | 0 | 6 | 44 to 53 |
+| before [the fix for needless losses](transport-crawl-on-needless-losses.md) | 11 | 7.7 to 13.2 | 1 | 2 or more | 33 to 37 |
+| with it | 13 | 5.0 to 11.7 | 3 | none seen | 33 to 35 |
+
+So the late resumes came after `3ba5b251`, and before that fix. The cause is not known. Three guesses had four runs each, and none of them alone helped:
+with no excuse for an outage's losses the slowest resume was 7.8 to 10.1 s, with no path far to a ration 7.0 to 11.2 s, and with no rationed move left to TCP 9.0 to 11.4 s.

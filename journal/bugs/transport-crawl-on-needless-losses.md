@@ -62,3 +62,6 @@ A ration still lasts up to 4 s after the last real loss.
 **Cost.** A move that climbs on a link which has less than 8 Mbit/s for it may fill that link's queue, if the queue is deep.
 
 **Test.** `LossCount`'s tests, `LossesThatAreTakenBackNeitherKeepItAliveNorLowerIt`, `NoMoreIsUndoneThanIsTakenBack`, `OnlyRealLossesHoldASlowFlowBack`, `OneLateRoundDoesNotUndoAClimb`, `TcpStartsAfreshOnceAnOverloadIsOver` and `ARationOutgrowsReceiptsThatTakeLong`. The scene that failed is unchanged.
+
+**An independent check** found one more cost. In `storm-thinnest` with an uplink of 400 Mbit/s and a queue of 50 ms, the link was thin three times, with 2 s between the spells and an outage in each.
+In five runs each, split guests lost 48.2 to 51.6 s against 44.2 to 46.5 before, and the 99th percentile of a fault was 175 to 310 ms against 68 to 164. The job took as long, and no resume took over 5.9 s.
