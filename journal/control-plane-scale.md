@@ -288,3 +288,7 @@ This was `bench.control_plane.hour` with its defaults, at `202b616e`, on a very 
 | resident MiB | 188 | 380 | 412 | 424 | 430 | 434 |
 
 **The hour was not finished.** After 37 minutes, other work starved the store, and no job could be submitted for a minute. Memory was then still rising by about 0.5 MiB a minute.
+
+## The sixth round: six controllers
+*2027-01-10.* **The question, written before any machine was borrowed.** With 24,000 hosts in a roll, do reads take 100 ms at p99, does a failover take 5 s, and is no sound host called unreachable?
+Do six controllers do better than three? One machine of 32 cores is full at this size. Six controllers need six machines, and the hollow hosts get six more, since four were starved at times in the fifth round.
