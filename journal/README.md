@@ -137,6 +137,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [real-vm-suspicions](real-vm-suspicions.md) | how each suspicion about real VMs ended | |
 | [open-leads](open-leads.md) | suspicions, and how they were settled | |
 | [many-machines](many-machines.md) | a lab with no conductor, what real links did to the pacer, and the run of 2,000 real-size guests | `9ddc473`, `73dbea6`, `66ba7de` |
+| [real-power-cuts](real-power-cuts.md) | local disks on real file systems, through 23 losses of power | |
 | [prepared-moves](prepared-moves.md) | how a move that was prepared ahead outlasts its leader | |
 | [time-table](time-table.md) | how a job keeps its own table of where its time went, and which host it calls slow | |
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size beside its limit, before and after each big change | |

@@ -106,7 +106,7 @@ An enrolment of one host lists only that host, and receipts are spread over the 
 
 ### What is missed
 - **2,000 creations a second, and 40 ms for one.** Enrolments meet their goal, and a lone label is within 4 ms of it. A creation still writes its reservation, its record and its release in a row, and asks every cell three times.
-- **The rows for 24,000 hosts** were not measured again, on one machine or on several. [The last figures](../docs/scale.md#the-control-plane) miss all three: reads took 1 to 2 s at p99, a failover 8 to 11 s, and sound hosts were called unreachable.
-  Nothing here should change them. A list still waits for a write in each of 48 cells, and three controllers of 8 cores were 62 to 79% busy. Six controllers have not been tried at that size.
+- **The rows for 24,000 hosts** were not measured again with these changes at first. [The last figures](../docs/scale.md#the-control-plane) miss all three: reads took 1 to 2 s at p99, a failover 8 to 11 s, and sound hosts were called unreachable.
+  Nothing here should change them. A list still waits for a write in each of 48 cells, and three controllers of 8 cores were 62 to 79% busy. [A later round](control-plane-scale.md#the-sixth-round-six-controllers) measured them with three controllers and with six, and both miss.
 - **The simulator still has one cell.** What crosses cells runs only on real processes, as in `names_race_under_a_failing_store`.
 - **`ferry plan`** [takes 49 to 60 s](forecast.md#shares-of-a-budget) for 6,000 hosts that share a budget, against 30.

@@ -292,3 +292,37 @@ This was `bench.control_plane.hour` with its defaults, at `202b616e`, on a very 
 ## The sixth round: six controllers
 *2027-01-10.* **The question, written before any machine was borrowed.** With 24,000 hosts in a roll, do reads take 100 ms at p99, does a failover take 5 s, and is no sound host called unreachable?
 Do six controllers do better than three? One machine of 32 cores is full at this size. Six controllers need six machines, and the hollow hosts get six more, since four were starved at times in the fifth round.
+
+**All three goals are missed, but six controllers do much better than three.** Three never recovered from the loss of one, in three runs of three.
+
+**The method.** [six_controllers.py](experiments/six_controllers.py) is the fifth round's benchmark, at `88c6afd7`, with 48 cells and 8,000 moves in flight. Each controller had a machine of 8 cores, and the first three also had a member of the store.
+The second controller was killed 51 s into the roll, and the benchmark waited 60 s for a fleet with no unreachable host. The store was not emptied. Reads were timed for 15 s, so a p99 rests on 43 to 197 of them.
+[Another script](experiments/six_controllers_logs.py) counts the logs' events. These machines reach each other through tunnels that use their cores, and some lost over half of their time to their hypervisors.
+
+The table has every run, in order. Unreachable hosts are counted as events, from the roll's submission on.
+
+| controllers | reads: p50, p99, ms | a write to the store, ms | moves a second | failover, s | its cells were led again, s | unreachable: before, after the kill | most stolen: controllers, hosts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **goal** | p99 100 | | 500 | 5 | | none | |
+| 6; 8 reads failed | 1,485, 2,657 | 396 | 243 | no figure | 10 to 20 | 367, 1,115 | 57%, 47% |
+| 3 | 819, 2,009 | 141 | 411 | **not in 60** | 9 to 17 | 85, 50,566 | 28%, 28% |
+| 6, with idle loops | 516, 1,319 | 117 | 435 | 10.2 | 6.6 to 9.5 | 0, 0 | 39%, 17% |
+| 3, of `3ba5b251` | 1,119, 2,312 | 159 | 356 | **not in 60** | 9 to 13 | 298, 51,275 | 11%, 53% |
+| 6 | 251, 834 | 104 | 434 | 24.3 | 4.3 to 5.6 | 4,381, 6,558 | 21%, 58% |
+| 6, with polling | 285, 505 | 96 | 482 | 6.1 | 4.9 to 5.7 | 4,482, 0 | 18%, 11% |
+| 3 | 651, 1,553 | 131 | 397 | **not in 60** | 8 to 12 | 505, 48,483 | 8%, 48% |
+| 6 | 399, 1,521 | 90 | 469 | 9.0 | 4.7 to 7.9 | 2, 0 | 31%, 36% |
+
+Two runs kept their cores from sleeping, to lose less time in waking: one by loops of the lowest priority, and one by the kernel's `haltpoll`. These machines come with polling off, so we turned it off again.
+After the first run the store moved to quieter machines, and after the third two noisy ones were exchanged. The first run's clients gave up, and their error was not kept.
+No new leader lacked a move, in the four failovers that ended. With six controllers, 23 to 95 moves were aborted after the kill, and with three 172 to 325.
+
+### What stands in the way
+- **Three controllers of 8 cores are full before the kill.** Their machines were 64 to 92% busy. A controller's threads ran on 3 to 4 cores, and 13 to 18 more of them stood in line for one, on average.
+  The two that were left then called over 23,000 of the 24,000 hosts unreachable, in waves that had not ended after a minute. The controllers of `3ba5b251` did the same here, so this is no regression. The fifth round's machines did recover, and we don't know why these did not.
+- **Twice the controllers need 1.4 times the cores:** 17 against 11 to 12, for up to a fifth more moves. They also have 2 to 11 threads in line, though no thread runs for more than 22% of the time. So their work probably comes in bursts. Hosts' timers share slots, which may be why.
+- **A read waits for two writes, and a write takes 90 to 160 ms.** In the better runs one host was read in 160 to 210 ms, and a list, which waits for all 48 cells, in 310 or more. Each cell wrote about ten times a second, so it was always writing.
+  A bare write to the same store took 11 to 60 ms at the median meanwhile, and its syncs 1 to 4. So most of that time is in the controller's groups and threads, or in the size of its writes, which came to 8,000 keys a second. Reads can't reach 100 ms while they wait for such writes.
+- **A failover is spent before the new leader begins.** A death is to be noticed after 1.6 s, but the first cell was led again only after 4.3 s or more. With six, its hosts were then mostly heard within a second. We did not split that time between the election, the look at the patch locks and the loading of the records.
+- **With six, the unreachable hosts were mostly on starved machines.** In the fifth run, 91% were of the machine of hollow hosts that lost 58% of its time. In the sixth, nearly all were of one machine, which lost about half of its time just then, before reads were timed. So these runs can't show that goal met or missed by Ferry alone.
+- **The profile is still flat.** No function of Ferry's has over 2%. Laying out a cell for the planner leads, and libc and protobuf have a third between them.

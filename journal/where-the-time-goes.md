@@ -337,3 +337,26 @@ Every guest was replayed, and neither run had a false pause. Neither fault caugh
 **The other goals.** The full cell's forecast is 13.6 hours, against a goal of 14, and 26.9 at 97% full. `weekend.json` takes 38.9 hours with these changes and without, since its window sets the pace.
 A roll of 30 hosts that are 90% full took 147 s in one run on an overloaded machine. It took [130 s on a quiet one](width-of-a-roll.md#on-a-quiet-machine) before these changes, and its goal is 143.
 `main-job` was not timed again at its own size. Its 16 hosts are no large roll, so we expect it to stay at about 77 s, against a goal of 55. At a quarter of its sizes and rates it took 76 s, in one run.
+
+### Why one move is slower than plain TCP
+**The question, written before the run.** Which rule of the pacer holds one move of `real-bytes` at a third of plain TCP's rate, with idle cores? It needs two real machines, and a third for the operator.
+
+**The gap comes with a destination that keeps losing its cores, and then the pace is what holds the move.** Eight such guests moved one at a time, at `88c6afd7`. The agent logs nothing about its pacer, so [the kernel traced its rounds](experiments/pacer_rounds.py), and `ss` read its lanes.
+A first run on the quiet pair had its probes in the wrong places, and is left out. It took 36 s, and the next 27.
+
+| | a quiet pair | a destination that lost 23 to 46% of its time |
+| --- | --- | --- |
+| each move, Mbit/s | 1,984 to 3,094; median 2,708 | six at 593 to 716, and two at about 1,800 |
+| plain TCP on 16 streams, just after the job | 2,782 | 2,051 |
+| the pace, at the median | 3,658 | 888 |
+| looks at which a lane had bytes that it had not sent | 96% | 97% |
+| rounds that were left to TCP | none | none |
+| the time in rounds that yielded (rule 2) | 27% | 23% |
+| the queue in those, and its target, ms | 3.7, 2.6 | 9.1, 4.0 |
+| the queue in the other rounds, and its target | 2.3, 2.7 | 7.6, 5.1 |
+| rounds that saw a loss (rule 4) | 1.8% | 3.5% |
+
+- **Part of the gap is the machine.** Plain TCP is timed only after a job. In a third run it was also tried four times during the moves, on the noisy pair, and got 1,213 to 1,428. The four moves after those tries got 943 to 1,819, so the pair itself varies widely.
+- **The rest is probably rule 2.** A destination that stands still lengthens the round trip, and the pacer takes that for its own queue. It yielded about ten times a second. By the code, each yield cuts the rate by up to a tenth, and the next step up to a quarter.
+  The allowance for standstills counts only a pace that went unused, with no longer round trip to explain it.
+- **Rule 4 is not ruled out.** Its window is cut at each loss, and lifts only while the queue is short. The trace does not have that window.

@@ -7,8 +7,10 @@ Each machine writes its threads' time into --logs, and ends when the clients do.
 
 import argparse
 import contextlib
+import http.client
+import itertools
 import json
-import os
+import shutil
 import signal
 import threading
 import time
@@ -26,7 +28,10 @@ TIME_FOR_A_LOOK_S = 12
 class Plane(machines.SpreadPlane):
     def place(self, addresses, own_hosts):
         machines.StoreCluster = lambda folder, _, ips: StoreCluster(folder, MEMBERS, ips[:MEMBERS])
-        super().place(addresses, own_hosts)
+        super().place(addresses, [] if options.certificates else own_hosts)
+        if options.certificates:
+            shutil.rmtree(self.folder / "hosts")
+            (self.folder / "hosts").symlink_to(options.certificates)
         start = self.store.start
         self.store.start = lambda name: name in self.store.addresses and start(name)
 
@@ -36,16 +41,17 @@ class Plane(machines.SpreadPlane):
 
 
 class Clients(machines.ClientMachine):
-    def wait_until_known(self, api, above_terms=None):
-        def get(path, ask=api.get):
-            asked, status = time.time(), ask(path)
-            led = sum(cell["available"] for cell in status["cells"])
-            note("status", asked=asked, led=led, hosts=status["hosts"], vms=status["vms"])
-            return status
-
-        super().wait_until_known(argparse.Namespace(get=get), above_terms)
+    def note_status(self):
+        api = self.plane.client()
+        while True:
+            asked, (_, status) = time.time(), api.try_call("GET", "/v1/status")
+            led = sum(cell["available"] for cell in status.get("cells", []))
+            counts = {kind: status.get(kind, {"total": None}) for kind in ("hosts", "vms")}
+            note("status", asked=asked, led=led, **counts)
+            time.sleep(0.5)
 
     def kill_a_leader(self):
+        threading.Thread(target=self.note_status, daemon=True).start()
         leaders = self.plane.leaders()
         self.cells.sort(key=lambda cell: leaders[cell]["leader"] != VICTIM)
         return super().kill_a_leader()
@@ -69,6 +75,25 @@ def note_threads(machine):
         time.sleep(1)
 
 
+def probe_the_store(machine):
+    """Times a bare write to the member on this machine, and notes etcd's own sums."""
+    link = http.client.HTTPSConnection(options.address, 2379, context=machine.plane.store.tls)
+    for turn in itertools.count():
+        time.sleep(0.2)
+        try:
+            began = time.monotonic()
+            link.request("POST", "/v3/kv/put", json.dumps({"key": "cHJvYmU="}))
+            link.getresponse().read()
+            note("probes", seconds=time.monotonic() - began)
+            if turn % 10 == 0:
+                link.request("GET", "/metrics")
+                lines = link.getresponse().read().decode().splitlines()
+                rows = (line.rsplit(" ", 1) for line in lines if line.startswith("etcd_"))
+                note("etcd", **{k: float(v) for k, v in rows if "_bucket" not in k})
+        except machines.AWAY:
+            link.close()
+
+
 def kill_own_controller(machine):
     api = machine.plane.client(VICTIM)
     while not (jobs := api.try_call("GET", "/v1/jobs")[1].get("items")):
@@ -81,13 +106,15 @@ def kill_own_controller(machine):
 
 def watch(machine):
     machines.read(options.address, "ticks")
+    if options.address in options.control[:MEMBERS]:
+        threading.Thread(target=probe_the_store, args=[machine], daemon=True).start()
     threading.Thread(target=note_threads, args=[machine], daemon=True).start()
     if options.address == machine.plane.addresses[VICTIM]:
         threading.Thread(target=kill_own_controller, args=[machine], daemon=True).start()
     machines.read(options.clients, "ticks")
     while any(machines.try_read(options.clients, "ticks") for _ in range(3)):
         time.sleep(1)
-    os.kill(os.getpid(), signal.SIGTERM)
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM)
 
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -97,6 +124,7 @@ parser.add_argument("--control", nargs="+", required=True)
 parser.add_argument("--hollow", nargs="+", required=True)
 parser.add_argument("--clients", required=True)
 parser.add_argument("--logs", type=Path, required=True, help="a new folder")
+parser.add_argument("--certificates", type=Path, help="the folder `hosts` of an earlier run")
 add_options(parser)
 options = parser.parse_args()
 options.logs.mkdir()

@@ -47,9 +47,10 @@ def logged_events():
     for name, log in logs.items():
         for line in log.readlines():
             if f'"event":"{step}"' in line and line.endswith("\n"):
-                vm = json.loads(line)["vm"]
-                if any(copy.startswith(f"{vm}@") for copy in os.listdir(disks / f"{name}.pool")):
-                    yield f"{name} {json.loads(line)['migration']}"
+                move = json.loads(line)["migration"]
+                marks = (disks / f"{name}.pool").glob("*/mark")
+                if any(move.encode() in mark.read_bytes() for mark in marks):
+                    yield f"{name} {move}"
 
 
 def stop(pids):

@@ -21,14 +21,16 @@ from tests.lab import system
 from tests.lab.check import guest_record
 from tests.lab.records import Records
 
+PLACE = ("uid", "host", "generation")
+
 
 def survey(disks, folder):
     records, copies = Records(folder), []
     for pool in Path(disks).glob("*.pool"):
         for name, state in read_marks(pool, {}).items():
-            vm, _, generation, *move = name.split("@")
-            where = {"host": pool.stem, "folder": name, "state": state, "move": "".join(move)}
-            copies.append({"vm": vm, "generation": int(generation)} | where)
+            uid, generation, move = name.split("@")
+            where = {"host": pool.stem, "folder": name, "state": state, "move": move}
+            copies.append({"uid": uid, "generation": int(generation)} | where)
     lives = [
         {"vm": r.vm, "host": r.host, "generation": r.generation, "saved": r.disk_writes_saved}
         | {"start": r.runs[0].start, "end": r.last_sign_of_life, "dropped": r.events_dropped}
@@ -52,12 +54,19 @@ def join(*surveys):
     for path in surveys:
         for kind, lines in json.loads(Path(path).read_text()).items():
             whole[kind] += lines
-    asked = {call["body"]["id"]: call["body"] for call in whole.pop("calls")}
+    calls = whole.pop("calls")
+    asked = {call["body"]["id"]: call["body"] for call in calls}
+    moved = {line.get("migration"): line.get("vm") for line in whole["events"]}
+    names = {copy["uid"]: moved[copy["move"]] for copy in whole["disks"] if copy["move"] in moved}
+    names |= {call["answer"].get("uid"): call["body"]["id"] for call in calls}
     whole["lives"] = [life for life in whole["lives"] if "disk_mib" in asked[life["vm"]]]
     for copy in whole["disks"]:
+        copy["vm"] = names[copy["uid"]]
         lives = [life for life in whole["lives"] if life["vm"] == copy["vm"]]
         copy["workload"] = asked[copy["vm"]]["workload"]
-        copy["ran"] = any(
+        # An aborted move leaves a copy with the generation of the next move, whose id is higher.
+        twins = [c for c in whole["disks"] if all(c[k] == copy[k] for k in PLACE)]
+        copy["ran"] = copy["move"] == max(twin["move"] for twin in twins) and any(
             (life["host"], life["generation"]) == (copy["host"], copy["generation"])
             for life in lives
         )
@@ -107,6 +116,9 @@ def judge(wanted, *reads):
                     breaches.append(f"{copy['host']}/{copy['folder']} {copy['state']}: {verdict}")
         counts["copies that ran and are gone"] += len(lives) - sum(c["ran"] for c in copies)
     for line in whole["copies"]:
+        if line["replay"].get("error") == "the guest has not started":
+            counts[f"waiting processes kept for guests that ended {states[line['vm']]}"] += 1
+            continue
         counts["living guests replayed"] += 1
         if not line["replay"]["ok"]:
             breaches.append(f"{line['vm']} on {line['host']}: {line['replay']}")
