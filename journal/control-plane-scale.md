@@ -314,14 +314,14 @@ The table has every run, in order. Unreachable hosts are counted as events, from
 | 6 | 399, 1,521 | 90 | 469 | 9.0 | 4.7 to 7.9 | 2, 0 | 31%, 36% |
 
 Two runs kept their cores from sleeping, to lose less time in waking: one by loops of the lowest priority, and one by the kernel's `haltpoll`. These machines come with polling off, so we turned it off again.
-After the first run the store moved to quieter machines, and after the third two noisy ones were exchanged. The first run's clients gave up, and their error was not kept.
+After the first run the store moved to quieter machines, and after the fourth two noisy ones were exchanged. The first run's clients gave up, and their error was not kept.
 No new leader lacked a move, in the four failovers that ended. With six controllers, 23 to 95 moves were aborted after the kill, and with three 172 to 325.
 
 ### What stands in the way
 - **Three controllers of 8 cores are full before the kill.** Their machines were 64 to 92% busy. A controller's threads ran on 3 to 4 cores, and 13 to 18 more of them stood in line for one, on average.
   The two that were left then called over 23,000 of the 24,000 hosts unreachable, in waves that had not ended after a minute. The controllers of `3ba5b251` did the same here, so this is no regression. The fifth round's machines did recover, and we don't know why these did not.
 - **Twice the controllers need 1.4 times the cores:** 17 against 11 to 12, for up to a fifth more moves. They also have 2 to 11 threads in line, though no thread runs for more than 22% of the time. So their work probably comes in bursts. Hosts' timers share slots, which may be why.
-- **A read waits for two writes, and a write takes 90 to 160 ms.** In the better runs one host was read in 160 to 210 ms, and a list, which waits for all 48 cells, in 310 or more. Each cell wrote about ten times a second, so it was always writing.
+- **A read waits for two writes, and a write took 90 to 160 ms after the first run.** In the better runs one host was read in 160 to 210 ms, and a list, which waits for all 48 cells, in 310 or more. Each cell wrote about ten times a second, so it was always writing.
   A bare write to the same store took 11 to 60 ms at the median meanwhile, and its syncs 1 to 4. So most of that time is in the controller's groups and threads, or in the size of its writes, which came to 8,000 keys a second. Reads can't reach 100 ms while they wait for such writes.
 - **A failover is spent before the new leader begins.** A death is to be noticed after 1.6 s, but the first cell was led again only after 4.3 s or more. With six, its hosts were then mostly heard within a second. We did not split that time between the election, the look at the patch locks and the loading of the records.
 - **With six, the unreachable hosts were mostly on starved machines.** In the fifth run, 91% were of the machine of hollow hosts that lost 58% of its time. In the sixth, nearly all were of one machine, which lost about half of its time just then, before reads were timed. So these runs can't show that goal met or missed by Ferry alone.
