@@ -39,7 +39,11 @@ SLOW = (
     calm("1g-8", 192, 1000, 8),
     calm("1g-4-deep", 256, 1000, 4, queue_ms=100),
 )
-FAST = (calm("4g-4-deep", 768, 4000, 4, queue_ms=100), calm("25g-2", 4096, 25000, 2))
+FAST = (
+    calm("4g-4-deep", 768, 4000, 4, queue_ms=100),
+    calm("25g-2", 4096, 25000, 2),
+    calm("10g-4", 2048, 10000, 4),
+)
 
 
 def in_turn(*systems: str) -> tuple[str, ...]:
