@@ -165,6 +165,7 @@ The tables below list every entry. Their last column says where to find the opti
 | [measurements-of-0.2](measurements-of-0.2.md) | that release's targets, every table, and the cause of each miss |
 | [measurements-of-0.3](measurements-of-0.3.md) | the first version's figures, those of commits on the way to 0.3, what the last measurement changed, and the tables that 0.3 published |
 | [measurements-of-0.4](measurements-of-0.4.md) | 0.4 in turn with 0.3: each target's verdict, every run, two last trials, and the final measurement |
+| [measurements-of-0.5](measurements-of-0.5.md) | 0.5 in turn with 0.4: each target, every run, the roofline that is left, running VMs and local disks |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the fixes after 0.4, timed in turn with it |
 | [unreadable-files](unreadable-files.md) | what each reader does with a file that it can't read |
 | [attacks-from-outside](attacks-from-outside.md), [operators-and-firmware](operators-and-firmware.md) | two independent checks of 0.2, and what they found |
