@@ -295,9 +295,9 @@ Do six controllers do better than three? One machine of 32 cores is full at this
 
 **All three goals are missed, but six controllers do much better than three.** Three never recovered from the loss of one, in three runs of three.
 
-**The method.** [six_controllers.py](experiments/six_controllers.py) is the fifth round's benchmark, at `88c6afd7`, with 48 cells and 8,000 moves in flight. Each controller had a machine of 8 cores, and the first three also had a member of the store.
+**The method.** [six_controllers.py](experiments/six-controllers.patch) is the fifth round's benchmark, at `88c6afd7`, with 48 cells and 8,000 moves in flight. Each controller had a machine of 8 cores, and the first three also had a member of the store.
 The second controller was killed 51 s into the roll, and the benchmark waited 60 s for a fleet with no unreachable host. The store was not emptied. Reads were timed for 15 s, so a p99 rests on 43 to 197 of them.
-[Another script](experiments/six_controllers_logs.py) counts the logs' events. These machines reach each other through tunnels that use their cores, and some lost over half of their time to their hypervisors.
+[Another script](experiments/six-controllers.patch) counts the logs' events. These machines reach each other through tunnels that use their cores, and some lost over half of their time to their hypervisors.
 
 The table has every run, in order. Unreachable hosts are counted as events, from the roll's submission on.
 

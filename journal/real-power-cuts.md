@@ -8,12 +8,12 @@ One machine can't lose its power and watch. Six machines are the least that keep
 
 ## The method
 Four machines of 8 cores ran the hosts, and two of 2 cores the operator and two controllers. The third controller and its member of the store shared a machine with hosts, and lost power with them.
-Pools and data folders were on ext4, on a loop device. A loss of power killed a machine's programs, and dropped what they had not synced. The machine was back in about 2 s. The scripts are in [experiments/power-cuts](experiments/power-cuts).
+Pools and data folders were on ext4, on a loop device. A loss of power killed a machine's programs, and dropped what they had not synced. The machine was back in about 2 s. The scripts are in [experiments/power-cuts](experiments/power-cuts.patch).
 
-- [share.py](experiments/power-cuts/share.py) is the lab's share, with pools. It notes each change in what an agent and the API say of "safe to reboot", beside the marks on that host's disk. It looks several times a second, so it could miss a briefer claim.
-- [freeze.py](experiments/power-cuts/freeze.py) waits for a step of a move with a disk, and then stops the machine's agents and guests. The power goes within about a second.
+- [share.py](experiments/power-cuts.patch) is the lab's share, with pools. It notes each change in what an agent and the API say of "safe to reboot", beside the marks on that host's disk. It looks several times a second, so it could miss a briefer claim.
+- [freeze.py](experiments/power-cuts.patch) waits for a step of a move with a disk, and then stops the machine's agents and guests. The power goes within about a second.
   It also makes one write that it does not sync. That write was gone after each of the 26 boots.
-- [read_back.py](experiments/power-cuts/read_back.py) reads back every copy on which a guest ever ran, and not only the last. Each must have all that its guest had flushed by the time it left. So a stale start shows, even if those blocks were written again later.
+- [read_back.py](experiments/power-cuts.patch) reads back every copy on which a guest ever ran, and not only the last. Each must have all that its guest had flushed by the time it left. So a stale start shows, even if those blocks were written again later.
 
 The machines' loss of power is kinder than some. Any sync saves all earlier creations and renames, and no block is half written. So these runs would not show a missing sync of a folder.
 
@@ -32,7 +32,7 @@ A loss of power kills a quarter of the guests, so one job allows only a few. `ch
 | lost guests that left a `LEAVING` copy | 0 | 3 | 9 | |
 | sightings of an empty, cordoned host with a `LEAVING` copy; **called safe** | 3; **0** | 5; **0** | 109; **0** | 2; 0 |
 
-The last column is [the control](experiments/power-cuts/no_sync.c), and shows that the check can fail. In the main job the lab's own check also held all six promises, with 19 of 54 guests lost to the two cuts.
+The last column is [the control](experiments/power-cuts.patch), and shows that the check can fail. In the main job the lab's own check also held all six promises, with 19 of 54 guests lost to the two cuts.
 
 | where the power went | the main job | churn |
 | --- | --- | --- |
