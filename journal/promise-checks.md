@@ -845,3 +845,31 @@ They ran at `3065565a`, eleven at a time on 32 cores, for three minutes each. Ev
 | 1064189382 | `postcopy dead_agent,dead_source --without declare_dead` | 5,181 | 101 | 83 |
 | 1064189383 | `postcopy lost_store,kept_cordon,dead_agent` | 5,066 | 70 | 63 |
 | 1064189385 | `hybrid defaults,limits,kept_cordon,dead_agent` | 5,003 | 72 | 60 |
+
+## Twenty-two seeds, with real VMs' disks
+They ran at `88c6afd7`, eleven at a time on 32 cores beside other work, for three minutes each. None was repeated. **Two broke a row.**
+
+| seed | mode and scenes | requests | handovers | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 426839694 | `hybrid defaults,first_moves,lost_store` | 7,500 | 135 | 91 | held |
+| 426839695 | `postcopy real_vms,late_request` | 7,946 | 94 | 72 | **broke P70** |
+| 426839696 | `hybrid defaults,grey,policies,detour` | 7,367 | 73 | 75 | held |
+| 426839697 | `postcopy defaults,grey,policies,crowd` | 7,254 | 90 | 72 | held |
+| 426839698 | `hybrid defaults,mixed,real_vms` | 6,996 | 99 | 83 | held |
+| 426839699 | `postcopy defaults,mixed,lost_store` | 6,725 | 93 | 68 | held |
+| 426839700 | `hybrid defaults,policies,dead_pair,dead_source --without declare_dead` | 6,331 | 78 | 51 | **broke P158** |
+| 426839701 | `postcopy defaults,old_store,wrong_cell` | 5,768 | 79 | 69 | held |
+| 426839702 | `hybrid defaults,local_files,disks` | 6,918 | 89 | 86 | held |
+| 426839703 | `postcopy enrolled` | 7,769 | 125 | 74 | held |
+| 426839704 | `hybrid defaults,lost_store,late_request,flood` | 14,699 | 83 | 62 | held |
+| 426839705 | `hybrid many_jobs,long_hang` | 7,701 | 82 | 64 | held |
+| 426839706 | `postcopy defaults,lost_store,detour --without declare_dead` | 7,389 | 113 | 75 | held |
+| 426839707 | `hybrid defaults,policies,limits --without bad_firmware,failed_patch,declare_dead` | 6,469 | 67 | 69 | held |
+| 426839708 | `hybrid defaults,disks,limits,flood` | 13,713 | 84 | 68 | held |
+| 426839709 | `postcopy disks,local_files,lost_store` | 7,091 | 95 | 80 | held |
+| 426839710 | `postcopy defaults,flood,lost_store` | 13,270 | 118 | 57 | held |
+| 426839711 | `hybrid defaults,disks,grey,dead_source` | 6,764 | 70 | 80 | held |
+| 426839712 | `postcopy defaults,disks,flood,lone_image --without declare_dead` | 12,826 | 129 | 63 | held |
+| 426839713 | `postcopy dead_agent,dead_source --without declare_dead` | 6,475 | 90 | 82 | held |
+| 426839714 | `postcopy lost_store,kept_cordon,dead_agent` | 5,458 | 79 | 68 | held |
+| 426839715 | `hybrid defaults,limits,kept_cordon,dead_agent` | 5,643 | 73 | 71 | held |
