@@ -873,3 +873,8 @@ They ran at `88c6afd7`, eleven at a time on 32 cores beside other work, for thre
 | 426839713 | `postcopy dead_agent,dead_source --without declare_dead` | 6,475 | 90 | 82 | held |
 | 426839714 | `postcopy lost_store,kept_cordon,dead_agent` | 5,458 | 79 | 68 | held |
 | 426839715 | `hybrid defaults,limits,kept_cordon,dead_agent` | 5,643 | 73 | 71 | held |
+
+- **P70: the rule is wrong.** An earlier roll had brought two hosts to the new roll's level. The guide lets such a host be soaked as the canary without another patch, and both carried guests through that soak. The rule knew only of a canary that its own roll had patched.
+- **P158: a bug, which 3ba5b251 has too.** One move's abort put its pair of hosts on record 0.2 s before another move's limit, which then doubled, since that guest had failed once. We first took it for a move that had been prepared ahead.
+
+[A patch](unfinished-for-0.5.md) mends both.

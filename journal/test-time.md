@@ -313,3 +313,9 @@ That run, at 88c64fbf, failed three tests:
 - The fuzzer `lanes` took every kind of message for a message of its own, and `disk_round` is a number. The fuzzer was mended.
 - An enrolled VM's power-off [was called a loss](bugs/libvirt-unheard-power-off-is-lost.md).
 - `deep-queue-after-a-cut` [crawled](bugs/transport-crawl-under-a-needless-bbr.md).
+
+## A refusal, and a whole run that passed
+*2027-01-10* CI refused 9928a322 for [a crawl after a thin spell](bugs/transport-crawl-on-needless-losses.md). A whole run at 88c6afd7 then passed in 57 minutes, against a goal of 55:
+the builds took 532 s, clang-tidy 218, `parallel` 418, `bugs` 539, `fleets` 231, the scenarios 1,251 and `starved` 109. No stage had been rearranged, and CI's own run of 9928a322 had taken 63.
+
+An earlier run of three stages, at a load of up to 310, failed `patches_start_after_a_confirmed_cancel` once, as its patches never numbered exactly 1,000. It kept no logs. Four more runs and the whole run passed, so the cause is not known.
