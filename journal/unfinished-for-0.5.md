@@ -6,8 +6,21 @@ Independent checks then took these out again: [steering by loss](precopy-by-loss
 
 | patch | what it has | what it lacks, or needs first |
 | --- | --- | --- |
+| [last-fixes](experiments/unfinished/last-fixes.patch) | the fixes in the next table. It applies to the commit that added it | It builds, and passes the unit tests and the simulator's default seeds. None of it has had an independent check, or a whole run of the suite |
+| [shorter-manual](experiments/unfinished/shorter-manual.patch) | a README that leads with running VMs, a guide to the first weekend, one page of known issues, and 60,400 words in place of 73,500 | It applies to 88c6afd7, so it lacks the later known issues and [figures](measurements-of-0.5.md), and conflicts with the fixes. Nobody has tried the guide, or run the tests that read documents |
 | [precompiled-headers](experiments/unfinished/precompiled-headers.patch) | a cold build in 2,931 CPU s, against 4,319, in one run each | Five files fail under `-Werror`, and a second checkout mostly misses ccache |
 | [one-queue](experiments/unfinished/one-queue.patch) | one queue for the suite, by measured cost | A draft with one test. By the recorded costs it saves 8 minutes at most |
+
+| in last-fixes | what has run on real processes | what it needs |
+| --- | --- | --- |
+| QEMU 10 stops the VM itself, so its dirty log serves under KVM again | The race is reproduced, and is gone in 205 held stops. One guest on the emulated host rebooted, for no known reason | The longer check under KVM (11 minutes), `./dev stock 13` (50), and local disks |
+| A far path's fenced lanes are reset | The slowest resume took 2.3 to 4.1 s in 14 runs, against 6.9 to 12.4 in 12 | A case in the suite. It counts fewer stale frames |
+| A host that seems slow only across racks is timed inside its own | Nothing | **It lifts a roll's hold for that test, which may weaken a safeguard** |
+| Samples leave queued pages out, so that a calm guest is not split | Nothing | `whole-fleet.json`, and the writers' cases |
+| A raw disk that was shrunk aborts its move; the brake on a growing image is counted | Nothing | Their cases |
+| A move's wait on a dead path is not doubled; the rule for P70 | The rule has judged 22 records | An independent check of that rule, whose tamper is caught in only 6 of 25 rolls, as before |
+
+**Worse, with no fix.** Beside four tenants on 4 Gbit/s with a queue of 100 ms, a job takes 12.4 s against 3ba5b251's 8.8, and its guest loses 101 ms against 67. The pacer's climb after a ration costs split guests 8% more when a link gets thin three times in a row.
 
 ## The first rule for the handover
 It was built and measured, with three new seeds for each case, on an overloaded machine.
